@@ -13,6 +13,7 @@
     <module>modules/api</module>
     <module>modules/client</module>
     <module>modules/core</module>
+    <module>modules/request</module>
     <module>modules/testkit</module>
     <module>modules/table</module>
     <module>modules/model</module>
@@ -30,6 +31,8 @@
     <module>modules/node</module>
     <module>modules/simulation</module>
     <module>modules/dataset</module>
+    <module>modules/snapshot</module>
+    <module>modules/replay</module>
     <module>modules/loadgen</module>
     <module>modules/kafka</module>
     <module>modules/cli</module>

@@ -24,7 +24,12 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
-      <artifactId>tuvalu-dataset</artifactId>
+      <artifactId>tuvalu-snapshot</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tuvalu</groupId>
+      <artifactId>tuvalu-replay</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

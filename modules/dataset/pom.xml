@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tuvalu-dataset</artifactId>
-  <description>Reading and replay of event files, and export of embeddings.</description>
+  <description>Reading of event files, and reading and writing of embedding files.</description>
 
   <dependencies>
     <dependency>

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tuvalu</groupId>
-      <artifactId>tuvalu-core</artifactId>
+      <artifactId>tuvalu-request</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
-      <artifactId>tuvalu-core</artifactId>
+      <artifactId>tuvalu-request</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

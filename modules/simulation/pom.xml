@@ -29,7 +29,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tuvalu</groupId>
-      <artifactId>tuvalu-dataset</artifactId>
+      <artifactId>tuvalu-snapshot</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

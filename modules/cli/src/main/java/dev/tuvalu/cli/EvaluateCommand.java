@@ -8,7 +8,7 @@ import com.typesafe.config.Config;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.InputFiles;
-import dev.tuvalu.dataset.SortedEvents;
+import dev.tuvalu.dataset.sort.SortedEvents;
 import dev.tuvalu.model.learning.Evaluator;
 import dev.tuvalu.model.learning.Quality;
 import dev.tuvalu.node.MemoryLimit;

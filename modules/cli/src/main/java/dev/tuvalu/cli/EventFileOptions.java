@@ -2,8 +2,8 @@ package dev.tuvalu.cli;
 
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.InputOptions;
-import dev.tuvalu.dataset.SortedEvents;
 import dev.tuvalu.dataset.TimestampUnit;
+import dev.tuvalu.dataset.sort.SortedEvents;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

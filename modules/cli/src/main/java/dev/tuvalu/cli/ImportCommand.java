@@ -3,10 +3,10 @@ package dev.tuvalu.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.dataset.EmbeddingReader;
 import dev.tuvalu.dataset.InputFiles;
 import dev.tuvalu.dataset.InputOptions;
-import dev.tuvalu.dataset.snapshot.RowImporter;
+import dev.tuvalu.dataset.embedding.EmbeddingReader;
+import dev.tuvalu.snapshot.RowImporter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;

@@ -12,7 +12,7 @@ import dev.tuvalu.core.runtime.FatalErrors;
 import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.core.security.TlsSettings;
 import dev.tuvalu.node.Configuration;
-import dev.tuvalu.node.Nodes;
+import dev.tuvalu.node.NodeRuntime;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -69,7 +69,7 @@ final class NodeCommand extends Subcommand {
         try {
             Config config = loadConfig();
             checkCredentials(config);
-            node = Nodes.startNode(config);
+            node = NodeRuntime.startNode(config);
         } catch (ConfigException | IllegalArgumentException e) {
             // A supervisor must be able to tell this from a failure that a restart may correct.
             getErrorOutput().println("tuvalu node: " + e.getMessage());

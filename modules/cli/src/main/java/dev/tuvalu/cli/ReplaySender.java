@@ -3,8 +3,8 @@ package dev.tuvalu.cli;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.client.CallListener;
 import dev.tuvalu.client.ResendDetector;
-import dev.tuvalu.dataset.FileReplayer.Delivery;
 import dev.tuvalu.loadgen.connection.BatchSender;
+import dev.tuvalu.replay.FileReplayer.Delivery;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 

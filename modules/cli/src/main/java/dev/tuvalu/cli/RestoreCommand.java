@@ -1,10 +1,10 @@
 package dev.tuvalu.cli;
 
-import dev.tuvalu.dataset.snapshot.ModelLifecycle;
-import dev.tuvalu.dataset.snapshot.ModelRestorer;
-import dev.tuvalu.dataset.snapshot.Snapshot;
-import dev.tuvalu.dataset.snapshot.SnapshotFiles;
-import dev.tuvalu.dataset.snapshot.SnapshotSources;
+import dev.tuvalu.snapshot.ModelLifecycle;
+import dev.tuvalu.snapshot.ModelRestorer;
+import dev.tuvalu.snapshot.Snapshot;
+import dev.tuvalu.snapshot.SnapshotFiles;
+import dev.tuvalu.snapshot.SnapshotSources;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.tuvalu.cli;
 
-import dev.tuvalu.dataset.snapshot.SnapshotWriter;
+import dev.tuvalu.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.client.CallListener;
-import dev.tuvalu.dataset.FileReplayer.Delivery;
+import dev.tuvalu.replay.FileReplayer.Delivery;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;

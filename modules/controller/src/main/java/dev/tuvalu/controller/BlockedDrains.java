@@ -1,5 +1,6 @@
 package dev.tuvalu.controller;
 
+import dev.tuvalu.controller.membership.LiveNode;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;

@@ -6,6 +6,8 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import dev.tuvalu.api.v1.StorageStatus;
+import dev.tuvalu.controller.membership.LiveNode;
+import dev.tuvalu.controller.placement.Plan;
 import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.data.NameLists;
 import dev.tuvalu.core.proto.ClusterRecord;

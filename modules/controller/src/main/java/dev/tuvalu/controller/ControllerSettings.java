@@ -14,8 +14,8 @@ public record ControllerSettings(
         Duration startupGrace,
         Duration replicaGrace,
         int servingCopies) {
-    static final int PROBES_PER_TIMEOUT = 50;
-    static final int HEARTBEATS_PER_TIMEOUT = 7;
+    public static final int PROBES_PER_TIMEOUT = 50;
+    public static final int HEARTBEATS_PER_TIMEOUT = 7;
 
     private static final Duration MIN_DURATION = Duration.ofMillis(100);
 
@@ -31,15 +31,15 @@ public record ControllerSettings(
                 servingCopies);
     }
 
-    Duration getTimeout(Role role) {
+    public Duration getTimeout(Role role) {
         return role == Role.REPLICA ? replicaTimeout : failureTimeout;
     }
 
-    Duration getHeartbeatInterval(Role role) {
+    public Duration getHeartbeatInterval(Role role) {
         return getTimeout(role).dividedBy(HEARTBEATS_PER_TIMEOUT);
     }
 
-    Duration getProbeInterval() {
+    public Duration getProbeInterval() {
         return failureTimeout.dividedBy(PROBES_PER_TIMEOUT);
     }
 

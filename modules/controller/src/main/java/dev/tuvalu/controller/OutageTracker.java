@@ -1,5 +1,6 @@
 package dev.tuvalu.controller;
 
+import dev.tuvalu.controller.membership.LiveNode;
 import dev.tuvalu.core.proto.ClusterRecord;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.WriterState;

@@ -2,6 +2,7 @@ package dev.tuvalu.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tuvalu.controller.placement.PlannerFixture;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

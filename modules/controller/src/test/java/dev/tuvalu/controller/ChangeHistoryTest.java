@@ -3,6 +3,8 @@ package dev.tuvalu.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import dev.tuvalu.controller.membership.LiveNode;
+import dev.tuvalu.controller.placement.Plan;
 import dev.tuvalu.controller.proto.HeartbeatRequest;
 import dev.tuvalu.core.proto.ClusterRecord;
 import dev.tuvalu.core.proto.Member;

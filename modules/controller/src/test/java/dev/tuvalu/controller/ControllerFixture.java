@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.controller.membership.MembershipClient;
+import dev.tuvalu.controller.placement.PlacementQueries;
+import dev.tuvalu.controller.placement.Plan;
+import dev.tuvalu.controller.placement.PlanCodec;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
@@ -20,19 +24,19 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** Three simulated controllers, and nodes that report each assigned shard as loaded after a fixed time. */
-final class ControllerFixture {
+public final class ControllerFixture {
     static final List<String> COORDINATORS = List.of("coordinator-0", "coordinator-1", "coordinator-2");
 
     private static final String CLUSTER_ID = "cluster";
     private static final Duration LOAD_TIME = Duration.ofMillis(700);
 
     /** The state of one start of a process. */
-    final class Node {
-        final SimulatedProcess process;
-        final Cluster cluster;
+    public final class Node {
+        public final SimulatedProcess process;
+        public final Cluster cluster;
 
         /** The symptoms that the node adds to its reports. */
-        final NodeReport.Builder symptoms = NodeReport.newBuilder();
+        public final NodeReport.Builder failureReasons = NodeReport.newBuilder();
 
         final Map<Integer, Long> assignedAtNanos = new TreeMap<>();
         MembershipClient membership;
@@ -72,7 +76,7 @@ final class ControllerFixture {
         }
 
         private NodeReport createReport() {
-            NodeReport.Builder report = symptoms.clone();
+            NodeReport.Builder report = failureReasons.clone();
             assignedAtNanos.forEach((shard, nanos) -> {
                 if (simulator.getNanos() - nanos >= LOAD_TIME.toNanos()) {
                     report.addLoadedShards(shard);
@@ -83,11 +87,11 @@ final class ControllerFixture {
         }
     }
 
-    final Simulator simulator;
-    final Map<String, Node> nodes = new LinkedHashMap<>();
+    public final Simulator simulator;
+    public final Map<String, Node> nodes = new LinkedHashMap<>();
 
     /** Every placement that a node has applied, by version. */
-    final TreeMap<Long, Placement> history = new TreeMap<>();
+    public final TreeMap<Long, Placement> history = new TreeMap<>();
 
     private final Config config;
 
@@ -98,7 +102,7 @@ final class ControllerFixture {
     }
 
     /** Starts two ingest nodes, three trainers and three replicas, and waits until the placement is steady. */
-    static ControllerFixture startSmallCluster(long seed, String overrides) {
+    public static ControllerFixture startSmallCluster(long seed, String overrides) {
         var fixture = new ControllerFixture(seed, overrides);
         fixture.startNodes("ingest", 2);
         fixture.startNodes("trainer", 3);
@@ -107,7 +111,7 @@ final class ControllerFixture {
         return fixture;
     }
 
-    void startNodes(String role, int count) {
+    public void startNodes(String role, int count) {
         for (int index = 0; index < count; index++) {
             startNode(role + "-" + index);
         }
@@ -117,11 +121,11 @@ final class ControllerFixture {
         simulator.startProcess(name, config, 0, process -> nodes.put(name, new Node(process)));
     }
 
-    SimulatedProcess getProcess(String name) {
+    public SimulatedProcess getProcess(String name) {
         return nodes.get(name).process;
     }
 
-    Placement getPlacement() {
+    public Placement getPlacement() {
         return history.lastEntry().getValue();
     }
 
@@ -137,7 +141,7 @@ final class ControllerFixture {
     }
 
     /** Runs until {@code condition} holds, and returns the simulated time that this took. */
-    Duration runUntil(BooleanSupplier condition) {
+    public Duration runUntil(BooleanSupplier condition) {
         long startNanos = simulator.getNanos();
         simulator.runUntil(condition, Duration.ofSeconds(60));
         return Duration.ofNanos(simulator.getNanos() - startNanos);

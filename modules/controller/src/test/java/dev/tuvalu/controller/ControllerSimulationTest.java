@@ -1,8 +1,8 @@
 package dev.tuvalu.controller;
 
-import static dev.tuvalu.controller.PlacementQueries.computeImbalance;
-import static dev.tuvalu.controller.PlacementQueries.listSparseShards;
-import static dev.tuvalu.controller.PlacementQueries.listTrainerCopies;
+import static dev.tuvalu.controller.placement.PlacementQueries.computeImbalance;
+import static dev.tuvalu.controller.placement.PlacementQueries.listSparseShards;
+import static dev.tuvalu.controller.placement.PlacementQueries.listTrainerCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.core.proto.Member;

@@ -1,11 +1,12 @@
 package dev.tuvalu.controller;
 
-import static dev.tuvalu.controller.PlacementQueries.listNames;
-import static dev.tuvalu.controller.PlacementQueries.listOwners;
-import static dev.tuvalu.controller.PlacementQueries.listTrainerCopies;
+import static dev.tuvalu.controller.placement.PlacementQueries.listNames;
+import static dev.tuvalu.controller.placement.PlacementQueries.listOwners;
+import static dev.tuvalu.controller.placement.PlacementQueries.listTrainerCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import dev.tuvalu.controller.membership.MembershipClient;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Placement;
@@ -281,17 +282,17 @@ final class ControllerTest {
 
     @Test
     void doublesTheProbationOfWriterThatLosesStorageAgain() {
-        var symptoms = fixture.nodes.get("ingest-0").symptoms;
+        var failureReasons = fixture.nodes.get("ingest-0").failureReasons;
         for (int partition = 0; partition < initial.getPartitionsCount(); partition++) {
             var writer = WriterState.newBuilder().setIndex(partition).setActive(true);
-            symptoms.addWriters(writer);
-            fixture.nodes.get("ingest-1").symptoms.addWriters(writer);
+            failureReasons.addWriters(writer);
+            fixture.nodes.get("ingest-1").failureReasons.addWriters(writer);
         }
 
         for (long expectedSeconds : List.of(15, 30, 60)) {
-            symptoms.setStorageStallMillis(1100);
+            failureReasons.setStorageStallMillis(1100);
             fixture.runUntil(() -> !isLeader("ingest-0"));
-            symptoms.clearStorageStallMillis();
+            failureReasons.clearStorageStallMillis();
             simulator.runFor(Duration.ofSeconds(expectedSeconds - 1));
             assertThat(isLeader("ingest-0")).isFalse();
             assertThat(fixture.runUntil(() -> isLeader("ingest-0"))).isLessThan(Duration.ofSeconds(2));
@@ -300,7 +301,7 @@ final class ControllerTest {
 
     @Test
     void returnsNoWorkToWriterThatStillCannotReachStorage() {
-        fixture.nodes.get("ingest-0").symptoms.setStorageStallMillis(1100);
+        fixture.nodes.get("ingest-0").failureReasons.setStorageStallMillis(1100);
         fixture.runUntil(() -> !isLeader("ingest-0"));
         Placement moved = fixture.getPlacement();
 
@@ -315,7 +316,7 @@ final class ControllerTest {
         for (String name : List.of("ingest-0", "ingest-1", "trainer-0", "trainer-1", "trainer-2")) {
             simulator.schedule(
                     Duration.ofMillis(delayMillis),
-                    () -> fixture.nodes.get(name).symptoms.setStorageStallMillis(1100));
+                    () -> fixture.nodes.get(name).failureReasons.setStorageStallMillis(1100));
             delayMillis += 50;
         }
         simulator.runFor(Duration.ofSeconds(10));
@@ -333,7 +334,13 @@ final class ControllerTest {
             for (Object element : elements) {
                 count += countObjects(element, visited);
             }
-        } else if (Set.of("dev.tuvalu.controller", "dev.tuvalu.core.cluster")
+        } else if (Set.of(
+                        "dev.tuvalu.controller",
+                        "dev.tuvalu.controller.membership",
+                        "dev.tuvalu.controller.detector",
+                        "dev.tuvalu.controller.placement",
+                        "dev.tuvalu.controller.capacity",
+                        "dev.tuvalu.core.cluster")
                 .contains(value.getClass().getPackageName())) {
             for (Field field : value.getClass().getDeclaredFields()) {
                 field.setAccessible(true);

@@ -34,7 +34,7 @@ public final class Event {
 
     private final Outcome outcome;
 
-    Event(long rowNumber, EventTimestamp timestamp, long[] ids, int @Nullable [] idCounts, Outcome outcome) {
+    public Event(long rowNumber, EventTimestamp timestamp, long[] ids, int @Nullable [] idCounts, Outcome outcome) {
         this.rowNumber = rowNumber;
         this.timestamp = timestamp;
         this.ids = ids;
@@ -69,19 +69,19 @@ public final class Event {
         batch.finishEvent(outcome.positiveMask, outcome.omittedMask, outcome.weight);
     }
 
-    EventTimestamp getTimestamp() {
+    public EventTimestamp getTimestamp() {
         return timestamp;
     }
 
-    boolean hasTimestamp() {
+    public boolean hasTimestamp() {
         return !timestamp.equals(EventTimestamp.NONE);
     }
 
-    int estimateHeapBytes() {
+    public int estimateHeapBytes() {
         return OVERHEAD_BYTES + Long.BYTES * ids.length + (idCounts == null ? 0 : Integer.BYTES * idCounts.length);
     }
 
-    void writeEvent(CodedOutputStream output) throws IOException {
+    public void writeEvent(CodedOutputStream output) throws IOException {
         output.writeUInt64NoTag(rowNumber);
         timestamp.writeTimestamp(output);
         output.writeUInt32NoTag(ids.length);
@@ -101,7 +101,7 @@ public final class Event {
         }
     }
 
-    static Event readEvent(CodedInputStream input) throws IOException {
+    public static Event readEvent(CodedInputStream input) throws IOException {
         long rowNumber = input.readUInt64();
         var timestamp = EventTimestamp.readTimestamp(input);
         long[] ids = new long[input.readUInt32()];

@@ -13,18 +13,18 @@ import java.math.RoundingMode;
  * @param wholePart the floor of the exact value, saturated at the limits of int64
  * @param fractionDigits the first nine decimal digits of the remainder
  */
-record EventTimestamp(double rounded, long wholePart, int fractionDigits) implements Comparable<EventTimestamp> {
+public record EventTimestamp(double rounded, long wholePart, int fractionDigits) implements Comparable<EventTimestamp> {
     /** Sorts before every timestamp. */
-    static final EventTimestamp NONE = new EventTimestamp(Double.NEGATIVE_INFINITY, Long.MIN_VALUE, 0);
+    public static final EventTimestamp NONE = new EventTimestamp(Double.NEGATIVE_INFINITY, Long.MIN_VALUE, 0);
 
     private static final BigDecimal MIN_VALUE = BigDecimal.valueOf(Long.MIN_VALUE);
     private static final BigDecimal MAX_VALUE = BigDecimal.valueOf(Long.MAX_VALUE);
 
-    static EventTimestamp fromLong(long value) {
+    public static EventTimestamp fromLong(long value) {
         return new EventTimestamp((double) value, value, 0);
     }
 
-    static EventTimestamp fromDecimal(double rounded, BigDecimal exact) {
+    public static EventTimestamp fromDecimal(double rounded, BigDecimal exact) {
         BigDecimal value = exact.max(MIN_VALUE).min(MAX_VALUE);
         BigDecimal wholePart = value.setScale(0, RoundingMode.FLOOR);
         return new EventTimestamp(

@@ -17,7 +17,7 @@ public final class FileSync {
     }
 
     /** Creates {@code directory} and its missing parents, syncs their entries, and returns {@code directory}. */
-    static Path createDirectories(Path directory) throws IOException {
+    public static Path createDirectories(Path directory) throws IOException {
         Path parent = directory.toAbsolutePath().getParent();
         if (parent != null && !Files.isDirectory(directory)) {
             createDirectories(parent);

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import dev.tuvalu.dataset.reader.Columns;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -60,7 +61,7 @@ public final class InputFiles {
     }
 
     /** Returns the values of the directories that are named COLUMN=VALUE, as Hive and Spark write them, by normalized column. */
-    static Map<String, String> parsePartitions(Path file) {
+    public static Map<String, String> parsePartitions(Path file) {
         Map<String, String> partitions = new HashMap<>();
         for (Path directory : requireNonNull(file.toAbsolutePath().normalize().getParent())) {
             List<String> parts = Splitter.on('=').limit(2).splitToList(directory.toString());
@@ -77,15 +78,15 @@ public final class InputFiles {
     }
 
     /** Returns 0 when the size is unknown. */
-    static long getSizeBytes(Path file) {
+    public static long getSizeBytes(Path file) {
         return isRegularFile(file) ? file.toFile().length() : 0;
     }
 
-    static String getDisplayName(Path file) {
+    public static String getDisplayName(Path file) {
         return file.equals(STANDARD_INPUT) ? "standard input" : file.toString();
     }
 
-    static InputStream openFile(Path file) throws IOException {
+    public static InputStream openFile(Path file) throws IOException {
         return file.equals(STANDARD_INPUT)
                 ? CloseShieldInputStream.wrap(System.in)
                 : new FileInputStream(file.toFile());

@@ -3,10 +3,10 @@ package dev.tuvalu.dataset;
 import java.io.IOException;
 
 /** An error that concerns one row only, so that the reader can continue with the next. */
-final class InvalidRowException extends IOException {
+public final class InvalidRowException extends IOException {
     private static final long serialVersionUID = 1;
 
-    InvalidRowException(String message) {
+    public InvalidRowException(String message) {
         super(message);
     }
 

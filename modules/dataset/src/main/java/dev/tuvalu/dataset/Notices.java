@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /** Collects what was omitted from the input or assumed about it: one line per kind, with its first occurrence. */
-final class Notices {
+public final class Notices {
     private final Map<String, Occurrences> occurrencesByKind = new LinkedHashMap<>();
 
     private static final class Occurrences {
@@ -19,16 +19,16 @@ final class Notices {
     }
 
     /** @param occurrence describes the location; it is called only for the first of each kind */
-    void recordOccurrence(String kind, Supplier<String> occurrence) {
+    public void recordOccurrence(String kind, Supplier<String> occurrence) {
         occurrencesByKind.computeIfAbsent(kind, _ -> new Occurrences(occurrence.get())).count++;
     }
 
     /** Adds a statement about the whole input. */
-    void addStatement(String statement) {
+    public void addStatement(String statement) {
         occurrencesByKind.put(statement, new Occurrences(""));
     }
 
-    List<String> formatLines() {
+    public List<String> formatLines() {
         return occurrencesByKind.entrySet().stream()
                 .map(entry -> entry.getValue().count == 0
                         ? entry.getKey()

@@ -71,7 +71,7 @@ public final class Progress implements AutoCloseable {
         }
     }
 
-    InputStream countBytes(InputStream bytes) {
+    public InputStream countBytes(InputStream bytes) {
         return new ProxyInputStream(bytes) {
             @Override
             protected void afterRead(int byteCount) {

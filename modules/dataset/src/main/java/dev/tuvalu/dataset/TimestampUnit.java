@@ -10,7 +10,7 @@ public enum TimestampUnit {
     US("microseconds", 1e6),
     NS("nanoseconds", 1e9);
 
-    static final String DATE_RANGE = "1990 to 2099";
+    public static final String DATE_RANGE = "1990 to 2099";
     private static final double MIN_EPOCH_SECONDS = 631_152_000;
     private static final double MAX_EPOCH_SECONDS = 4_102_444_800L;
     private static final TimestampUnit[] UNITS = values();
@@ -24,7 +24,7 @@ public enum TimestampUnit {
     }
 
     /** Returns the only unit in which {@code timestamp} is a Unix time within {@link #DATE_RANGE}, or null. */
-    static @Nullable TimestampUnit findUnit(double timestamp) {
+    public static @Nullable TimestampUnit findUnit(double timestamp) {
         for (TimestampUnit unit : UNITS) {
             if (timestamp >= MIN_EPOCH_SECONDS * unit.countPerSecond
                     && timestamp < MAX_EPOCH_SECONDS * unit.countPerSecond) {
@@ -34,24 +34,24 @@ public enum TimestampUnit {
         return null;
     }
 
-    String getFullName() {
+    public String getFullName() {
         return fullName;
     }
 
-    double convertFromMillis(double millis) {
+    public double convertFromMillis(double millis) {
         return millis * (countPerSecond / 1e3);
     }
 
-    BigDecimal convertFromSeconds(BigDecimal seconds) {
+    public BigDecimal convertFromSeconds(BigDecimal seconds) {
         return seconds.scaleByPowerOfTen((int) Math.log10(countPerSecond));
     }
 
     /** Rounds to microseconds first, because a decimal fraction of a second is inexact in binary. */
-    long convertToMillis(double timestamp) {
+    public long convertToMillis(double timestamp) {
         return Math.floorDiv(convertToMicros(timestamp), 1000);
     }
 
-    long convertToMicros(double timestamp) {
+    public long convertToMicros(double timestamp) {
         return Math.round(timestamp * (1e6 / countPerSecond));
     }
 }

@@ -1,5 +1,5 @@
 /**
- * Reads event files in time order and in bounded memory, replays them exactly once, and writes embedding files.
+ * Reads event files in time order and in bounded memory, and reads and writes embedding files.
  *
  * <p>A {@code RecordReader} per format extracts each column's text, {@code EventParser} converts that text to an event,
  * and {@code EventSorter} orders the events. Input that cannot be read is an {@link java.io.IOException} that names the

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.base.Splitter;
+import dev.tuvalu.dataset.sort.SortedEvents;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;

@@ -7,11 +7,11 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.Schema;
 import java.util.List;
 
-final class TestSchemas {
+public final class TestSchemas {
     private TestSchemas() {}
 
     /** Returns a schema in which each feature has one integer ID. */
-    static EventSchema createSchema(List<String> features, ImmutableSortedMap<String, Boolean> actionLabels) {
+    public static EventSchema createSchema(List<String> features, ImmutableSortedMap<String, Boolean> actionLabels) {
         return new EventSchema(
                 features.stream()
                         .map(name -> Topology.Feature.newBuilder().setName(name).build())
@@ -21,7 +21,7 @@ final class TestSchemas {
                 Limits.MAX_EVENTS);
     }
 
-    static EventSchema parseSchema(String overrides) {
+    public static EventSchema parseSchema(String overrides) {
         return EventSchema.fromTopology(
                 Schema.fromConfig(ConfigFactory.parseString(overrides).withFallback(ConfigFactory.defaultReference()))
                         .buildTopology()

@@ -4,6 +4,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.tuvalu.core.security.AnonymousMemory;
 import dev.tuvalu.core.security.TlsSettings;
+import dev.tuvalu.frontend.admission.Admission;
+import dev.tuvalu.frontend.admission.ConnectionGuard;
+import dev.tuvalu.frontend.grpc.GrpcStreams;
+import dev.tuvalu.frontend.http.HttpConnection;
+import dev.tuvalu.frontend.http.HttpDispatcher;
+import dev.tuvalu.frontend.operation.Operation;
 import io.grpc.Attributes;
 import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalProtocolNegotiationEvent;

@@ -40,18 +40,18 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Services that record their requests and return fixed responses. */
-final class FakeNode implements AdminService, IngestService, ScoringService, RowService {
-    static final String TOKEN = Token.of(1, 7).encode();
+public final class FakeNode implements AdminService, IngestService, ScoringService, RowService {
+    public static final String TOKEN = Token.of(1, 7).encode();
     private static final VersionVector VERSIONS =
             VersionVector.newBuilder().addShards(5).addVersions(799).build();
 
-    final List<Object> requests = new CopyOnWriteArrayList<>();
+    public final List<Object> requests = new CopyOnWriteArrayList<>();
     /** Responses wait for this future, and fail when it fails. */
-    volatile CompletableFuture<Void> precondition = CompletableFuture.completedFuture(null);
+    public volatile CompletableFuture<Void> precondition = CompletableFuture.completedFuture(null);
 
-    volatile boolean ready = true;
-    volatile Duration maxPause = MAX_PAUSE;
-    final AtomicInteger maxPauseQueryCount = new AtomicInteger();
+    public volatile boolean ready = true;
+    public volatile Duration maxPause = MAX_PAUSE;
+    public final AtomicInteger maxPauseQueryCount = new AtomicInteger();
 
     @Override
     public Duration getMaxPause() {

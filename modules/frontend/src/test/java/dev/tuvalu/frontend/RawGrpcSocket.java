@@ -13,9 +13,9 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** A gRPC connection that writes single HTTP/2 frames, so that a test can leave a request unfinished. */
-final class RawGrpcSocket implements Closeable {
-    static final int HEADERS = 1;
-    static final int RST_STREAM = 3;
+public final class RawGrpcSocket implements Closeable {
+    public static final int HEADERS = 1;
+    public static final int RST_STREAM = 3;
 
     private static final int DATA = 0;
     private static final int SETTINGS = 4;
@@ -26,7 +26,7 @@ final class RawGrpcSocket implements Closeable {
     private final DataOutputStream output;
     private int streamId = -1;
 
-    RawGrpcSocket(ServerFixture fixture) throws IOException {
+    public RawGrpcSocket(ServerFixture fixture) throws IOException {
         socket = fixture.openSocket("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
         output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
         writeFrame(SETTINGS, 0, 0, new byte[0]);
@@ -34,7 +34,7 @@ final class RawGrpcSocket implements Closeable {
         writeFrame(SETTINGS, 1, 0, new byte[0]);
     }
 
-    void startCall(String method, String apiToken) throws IOException {
+    public void startCall(String method, String apiToken) throws IOException {
         var block = new ByteArrayOutputStream();
         for (String text : List.of(
                 ":method POST",
@@ -55,7 +55,7 @@ final class RawGrpcSocket implements Closeable {
     }
 
     /** Sends the first {@code sentBytes} of the latest call's message. They must fit the flow control window. */
-    void sendPartialMessage(int declaredBytes, int sentBytes) throws IOException {
+    public void sendPartialMessage(int declaredBytes, int sentBytes) throws IOException {
         writeFrame(
                 DATA,
                 0,
@@ -66,7 +66,7 @@ final class RawGrpcSocket implements Closeable {
         }
     }
 
-    void waitForFrame(int expectedType) throws IOException {
+    public void waitForFrame(int expectedType) throws IOException {
         var input = new DataInputStream(socket.getInputStream());
         int lengthAndType;
         do {

@@ -11,6 +11,7 @@ import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.security.SecuritySettings;
+import dev.tuvalu.frontend.admission.AccessControl;
 import dev.tuvalu.testkit.TestCertificate;
 import java.io.IOException;
 import java.net.URI;

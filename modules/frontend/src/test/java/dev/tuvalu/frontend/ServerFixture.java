@@ -26,24 +26,24 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** A server with fake services on a free loopback port, with a client for each protocol. */
-final class ServerFixture implements AutoCloseable {
-    static final String API_TOKEN = "0123456789abcdef0123";
-    static final String EVENT = "{'user': 1, 'clip': 2, 'author': 3, 'category': 4, 'action': 'skip'}";
-    static final String BATCH = "{'batch_id': 'b', 'events': [" + EVENT + "]}";
-    static final Duration TIMEOUT = Duration.ofSeconds(60);
+public final class ServerFixture implements AutoCloseable {
+    public static final String API_TOKEN = "0123456789abcdef0123";
+    public static final String EVENT = "{'user': 1, 'clip': 2, 'author': 3, 'category': 4, 'action': 'skip'}";
+    public static final String BATCH = "{'batch_id': 'b', 'events': [" + EVENT + "]}";
+    public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    final FakeNode node = new FakeNode();
-    final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    public final FakeNode node = new FakeNode();
+    public final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     final HttpClient http = HttpClient.newHttpClient();
     final FrontendSettings settings;
-    final PublicServer server;
-    final NodeClient grpc;
+    public final PublicServer server;
+    public final NodeClient grpc;
 
-    ServerFixture(Path directory, Map<String, Object> overrides) {
+    public ServerFixture(Path directory, Map<String, Object> overrides) {
         this(directory, overrides, node -> new NodeServices(node, node, node, node));
     }
 
-    ServerFixture(Path directory, Map<String, Object> overrides, Function<FakeNode, NodeServices> services) {
+    public ServerFixture(Path directory, Map<String, Object> overrides, Function<FakeNode, NodeServices> services) {
         Path tokenFile = directory.resolve("api-token");
         SecretFiles.writePrivateFile(tokenFile, API_TOKEN);
         Config config = ConfigFactory.parseMap(overrides)
@@ -60,60 +60,60 @@ final class ServerFixture implements AutoCloseable {
                         .build());
     }
 
-    String getUrl() {
+    public String getUrl() {
         return "http://127.0.0.1:" + server.getPort();
     }
 
-    HttpRequest.Builder createRequest(String path) {
+    public HttpRequest.Builder createRequest(String path) {
         return HttpRequest.newBuilder(URI.create(getUrl() + path)).timeout(TIMEOUT);
     }
 
     /** Builds an authorized POST request. Single quotes in the body stand for double quotes. */
-    HttpRequest.Builder createPost(String path, String body) {
+    public HttpRequest.Builder createPost(String path, String body) {
         return createRequest(path)
                 .header("Authorization", "Bearer " + API_TOKEN)
                 .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
     }
 
-    HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {
+    public HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {
         return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
 
-    HttpResponse<String> postJson(String path, String body) throws Exception {
+    public HttpResponse<String> postJson(String path, String body) throws Exception {
         return sendRequest(createPost(path, body));
     }
 
-    HttpResponse<String> getPath(String path) throws Exception {
+    public HttpResponse<String> getPath(String path) throws Exception {
         return sendRequest(createRequest(path).header("Authorization", "Bearer " + API_TOKEN));
     }
 
     /** Opens a raw connection and sends {@code text}. */
-    Socket openSocket(String text) throws IOException {
+    public Socket openSocket(String text) throws IOException {
         var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
         socket.setSoTimeout((int) TIMEOUT.toMillis());
         socket.getOutputStream().write(text.getBytes(UTF_8));
         return socket;
     }
 
-    long getInFlightBytes() {
+    public long getInFlightBytes() {
         return (long) metrics.get("tuvalu.api.in.flight").gauge().value();
     }
 
-    static String formatPostHead(String path, long contentLength, String extraHeaders) {
+    public static String formatPostHead(String path, long contentLength, String extraHeaders) {
         return "POST %s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n%s\r\n"
                 .formatted(path, API_TOKEN, contentLength, extraHeaders);
     }
 
-    static JsonNode parseJson(String text) throws IOException {
+    public static JsonNode parseJson(String text) throws IOException {
         return new ObjectMapper().readTree(text);
     }
 
-    static void assertJson(HttpResponse<String> response, String expectedJson) throws IOException {
+    public static void assertJson(HttpResponse<String> response, String expectedJson) throws IOException {
         assertThat(parseJson(response.body())).isEqualTo(parseJson(expectedJson.replace('\'', '"')));
         assertThat(response.statusCode()).isEqualTo(200);
     }
 
-    static void assertError(HttpResponse<String> response, int status, String code, String messagePrefix)
+    public static void assertError(HttpResponse<String> response, int status, String code, String messagePrefix)
             throws IOException {
         JsonNode error = parseJson(response.body()).path("error");
         assertThat(error.path("message").asText()).startsWith(messagePrefix.replace('\'', '"'));

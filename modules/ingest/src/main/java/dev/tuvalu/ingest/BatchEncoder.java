@@ -75,7 +75,7 @@ public final class BatchEncoder {
         return null;
     }
 
-    static Fingerprint getFingerprint(StoredBatch batch) {
+    public static Fingerprint getFingerprint(StoredBatch batch) {
         return new Fingerprint(batch.getFingerprintHigh(), batch.getFingerprintLow());
     }
 

@@ -12,7 +12,7 @@ import java.time.Duration;
  *
  * @param maxEntryEvents the most events of an entry that has more than one batch
  */
-record IngestSettings(
+public record IngestSettings(
         int partitionCount,
         long maxPartitionFingerprints,
         Duration checkpointInterval,
@@ -41,7 +41,7 @@ record IngestSettings(
     }
 
     /** Keeps the last tenth of a partition's fingerprints for large batches, so that small ones cannot lock them out. */
-    long getMaxFingerprints(int eventCount) {
+    public long getMaxFingerprints(int eventCount) {
         if (eventCount == 0) {
             // Deletions, operations and updates of sources are rare, and no flood of events may block them.
             return maxPartitionFingerprints + Math.ceilDiv(maxPartitionFingerprints, 100);

@@ -14,11 +14,11 @@ import dev.tuvalu.ingest.proto.ReadStateRequest;
 import dev.tuvalu.ingest.proto.ReadStateResponse;
 
 /** The calls that partition leaders serve to other ingest nodes. */
-final class LeaderMethods {
-    static final RpcMethod<StoredBatch, AppendBatchResponse> APPEND_BATCH =
+public final class LeaderMethods {
+    public static final RpcMethod<StoredBatch, AppendBatchResponse> APPEND_BATCH =
             new RpcMethod<>("AppendBatch", StoredBatch.parser(), AppendBatchResponse.parser(), TrafficClass.STREAM);
 
-    static final RpcMethod<GetHeadsRequest, GetHeadsResponse> GET_HEADS = new RpcMethod<>(
+    public static final RpcMethod<GetHeadsRequest, GetHeadsResponse> GET_HEADS = new RpcMethod<>(
             "GetPartitionHeads", GetHeadsRequest.parser(), GetHeadsResponse.parser(), TrafficClass.CONTROL);
 
     static final RpcMethod<ConfirmOffsetRequest, ConfirmOffsetResponse> CONFIRM_OFFSET = new RpcMethod<>(
@@ -27,7 +27,7 @@ final class LeaderMethods {
     static final RpcMethod<ListPartitionSourcesRequest, SourceList> LIST_SOURCES = new RpcMethod<>(
             "ListPartitionSources", ListPartitionSourcesRequest.parser(), SourceList.parser(), TrafficClass.STREAM);
 
-    static final RpcMethod<ReadStateRequest, ReadStateResponse> READ_STATE = new RpcMethod<>(
+    public static final RpcMethod<ReadStateRequest, ReadStateResponse> READ_STATE = new RpcMethod<>(
             "ReadPartitionState", ReadStateRequest.parser(), ReadStateResponse.parser(), TrafficClass.BULK);
 
     private LeaderMethods() {}

@@ -19,7 +19,7 @@ import java.util.function.Function;
  * retries wait for a budget, because a leader that is late from overload would receive each batch many times. Confined
  * to one loop.
  */
-final class LeaderRouter {
+public final class LeaderRouter {
     private static final Duration MIN_BACKOFF = Duration.ofMillis(10);
 
     /** Every batch of an outage retries by itself, and a new leader does not wait for this delay. */
@@ -57,7 +57,7 @@ final class LeaderRouter {
     }
 
     /** Applies {@code operation} to the leader's name. Each future that it returns must complete in a bounded time. */
-    <T> CompletableFuture<T> callLeader(int partition, Function<String, CompletableFuture<T>> operation) {
+    public <T> CompletableFuture<T> callLeader(int partition, Function<String, CompletableFuture<T>> operation) {
         var call = new Call<>(partition, operation);
         calls.add(call);
         startAttempt(call);

@@ -7,6 +7,7 @@ import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.PauseDetector;
 import dev.tuvalu.core.service.IngestService;
+import dev.tuvalu.ingest.source.SourceOffsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
  * timeout}, and a leader accepts its entries for at most a second one. Fingerprints are retained for the retry horizon and both
  * timeouts. Thread-safe.
  */
-final class RequestDeadlines {
+public final class RequestDeadlines {
     private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
 
     /** Limits the additional fingerprints to a tenth. */
@@ -43,12 +44,12 @@ final class RequestDeadlines {
         return Comparators.min(Duration.ofMillis(timeoutMillis), IngestService.MAX_PAUSE);
     }
 
-    Duration getFingerprintRetention() {
+    public Duration getFingerprintRetention() {
         return retryHorizon.get().plus(getTimeout().multipliedBy(2));
     }
 
     /** Gives the batch of a request that has just been read its deadline. A source's offset never expires, so its batch has none. */
-    StoredBatch addDeadline(StoredBatch batch) {
+    public StoredBatch addDeadline(StoredBatch batch) {
         return SourceOffsets.hasSource(batch)
                 ? batch
                 : batch.toBuilder()
@@ -57,7 +58,7 @@ final class RequestDeadlines {
     }
 
     /** A deadline that is further away than the timeout is a time of another clock, and counts as expired. */
-    boolean isExpired(StoredBatch batch) {
+    public boolean isExpired(StoredBatch batch) {
         if (!batch.hasDeadlineNanos()) {
             return false;
         }

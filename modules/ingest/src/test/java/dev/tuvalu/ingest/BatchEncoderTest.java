@@ -9,7 +9,7 @@ import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.EventLabels;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.StoredBatch;
-import dev.tuvalu.core.request.JsonEventDecoder;
+import dev.tuvalu.request.JsonEventDecoder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

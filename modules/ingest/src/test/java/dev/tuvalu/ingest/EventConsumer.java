@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
 /** Follows one partition from offset 0 as a worker does, and records every committed entry. */
-final class EventConsumer {
+public final class EventConsumer {
     private static final int CREDIT_BYTES = 1 << 20;
 
     private final IngestCluster cluster;
@@ -35,7 +35,7 @@ final class EventConsumer {
     private final Map<Fingerprint, List<Long>> offsetsByBatch = new HashMap<>();
 
     /** {@code getTrainedOffset} maps the consumer's position to the trained offset that it reports. */
-    EventConsumer(IngestCluster cluster, int partition, Duration pollDelay, LongUnaryOperator getTrainedOffset) {
+    public EventConsumer(IngestCluster cluster, int partition, Duration pollDelay, LongUnaryOperator getTrainedOffset) {
         this.cluster = cluster;
         this.loop = cluster.client.getContext().controlLoop();
         this.partition = partition;
@@ -45,15 +45,15 @@ final class EventConsumer {
     }
 
     /** Starts a consumer of partition 0 that reports every entry as trained at once. */
-    static EventConsumer startTraining(IngestCluster cluster) {
+    public static EventConsumer startTraining(IngestCluster cluster) {
         return new EventConsumer(cluster, 0, Duration.ZERO, LongUnaryOperator.identity());
     }
 
-    List<ByteString> getEntries() {
+    public List<ByteString> getEntries() {
         return entries;
     }
 
-    List<Long> findOffsets(SendEventsRequest batch) {
+    public List<Long> findOffsets(SendEventsRequest batch) {
         return offsetsByBatch.getOrDefault(Fingerprint.compute(batch), List.of());
     }
 

@@ -25,15 +25,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Simulated ingest nodes and a client process. The test acts as the controller. */
-final class IngestCluster {
+public final class IngestCluster {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     /** One ingest process, with the objects of its latest start. */
-    static final class Node {
-        final StorageGate gate = new StorageGate();
-        SimulatedProcess process;
+    public static final class Node {
+        public final StorageGate gate = new StorageGate();
+        public SimulatedProcess process;
         Cluster cluster;
-        IngestNode ingest;
+        public IngestNode ingest;
 
         private void start(SimulatedProcess startedProcess) {
             process = startedProcess;
@@ -42,18 +42,18 @@ final class IngestCluster {
             ingest.start();
         }
 
-        double getCount(String counterName, String... tags) {
+        public double getCount(String counterName, String... tags) {
             return process.getContext().metrics().counter(counterName, tags).count();
         }
     }
 
-    final Simulator simulator;
-    final SimulatedProcess client;
-    final List<Node> nodes = new ArrayList<>();
+    public final Simulator simulator;
+    public final SimulatedProcess client;
+    public final List<Node> nodes = new ArrayList<>();
     private final Placement.Builder placement = Placement.newBuilder();
 
     /** Starts the nodes, and waits until partition p is led by node p modulo {@code nodeCount}. */
-    IngestCluster(long seed, int nodeCount, String overrides) {
+    public IngestCluster(long seed, int nodeCount, String overrides) {
         Config config = ConfigFactory.parseString(overrides).withFallback(ConfigFactory.defaultReference());
         simulator = new Simulator(seed);
         client = simulator.startProcess("client", config, 1, _ -> {});
@@ -86,7 +86,7 @@ final class IngestCluster {
     }
 
     /** Changes the placement without telling any node. */
-    void assignLeader(int partition, Node node) {
+    public void assignLeader(int partition, Node node) {
         placement.setVersion(placement.getVersion() + 1);
         placement
                 .getPartitionsBuilder(partition)
@@ -94,11 +94,11 @@ final class IngestCluster {
                 .setEpoch(placement.getVersion());
     }
 
-    void publishPlacement() {
+    public void publishPlacement() {
         nodes.forEach(this::deliverPlacement);
     }
 
-    void deliverPlacement(Node node) {
+    public void deliverPlacement(Node node) {
         if (node.process.isAlive()) {
             Cluster cluster = node.cluster;
             var view = new ClusterView(placement.build());
@@ -112,7 +112,7 @@ final class IngestCluster {
     }
 
     /** Crashes the leader of partition 0, and waits until {@code successor} leads it. */
-    void failOver(Node successor) {
+    public void failOver(Node successor) {
         getLeader(0).process.crash();
         if (!successor.process.isAlive()) {
             successor.process.restart();
@@ -122,7 +122,7 @@ final class IngestCluster {
         awaitLeadership(successor);
     }
 
-    void awaitLeadership(Node node) {
+    public void awaitLeadership(Node node) {
         simulator.runUntil(
                 () -> node.ingest.isReady() && !node.ingest.listPartitions().isEmpty(), TIMEOUT);
     }
@@ -131,31 +131,31 @@ final class IngestCluster {
         simulator.runUntil(() -> nodes.stream().allMatch(node -> node.ingest.isReady()), TIMEOUT);
     }
 
-    <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
             Node node, RpcMethod<Q, R> method, Q request, Duration timeout) {
         return client.getContext().transport().call(node.process.getName(), method, request, timeout);
     }
 
-    Token sendBatch(Node node, SendEventsRequest batch) {
+    public Token sendBatch(Node node, SendEventsRequest batch) {
         return awaitToken(node.ingest.sendEvents(batch));
     }
 
-    Token awaitToken(CompletableFuture<TokenResponse> response) {
+    public Token awaitToken(CompletableFuture<TokenResponse> response) {
         return Token.parse(awaitValue(response).getToken(), "token");
     }
 
-    <T> T awaitValue(CompletableFuture<T> future) {
+    public <T> T awaitValue(CompletableFuture<T> future) {
         simulator.runUntil(future::isDone, TIMEOUT);
         return future.join();
     }
 
-    TuvaluException awaitFailure(CompletableFuture<?> future) {
+    public TuvaluException awaitFailure(CompletableFuture<?> future) {
         simulator.runUntil(future::isDone, TIMEOUT);
         assertThat(future).isCompletedExceptionally();
         return (TuvaluException) EventLoop.unwrapFailure(future.exceptionNow());
     }
 
-    void runForMillis(long millis) {
+    public void runForMillis(long millis) {
         simulator.runFor(Duration.ofMillis(millis));
     }
 }

@@ -12,23 +12,23 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Delays one node's metadata operations and appends on the paths with a given prefix, to script an interleaving. */
-final class StorageGate {
+public final class StorageGate {
     private final List<Runnable> delayedOperations = new ArrayList<>();
     private final List<String> closedPrefixes = new ArrayList<>();
 
-    void closePaths(String prefix) {
+    public void closePaths(String prefix) {
         closedPrefixes.add(prefix);
     }
 
     /** Opens the paths, and runs the delayed operations that are no longer blocked. */
-    void openPaths(String prefix) {
+    public void openPaths(String prefix) {
         closedPrefixes.remove(prefix);
         List<Runnable> operations = List.copyOf(delayedOperations);
         delayedOperations.clear();
         operations.forEach(Runnable::run);
     }
 
-    int getDelayedCount() {
+    public int getDelayedCount() {
         return delayedOperations.size();
     }
 

@@ -8,14 +8,14 @@ import java.math.BigInteger;
 import java.util.List;
 
 /** Builds valid requests for the default schema. */
-final class TestBatches {
+public final class TestBatches {
     private TestBatches() {}
 
-    static SendEventsRequest createBatch(long number) {
+    public static SendEventsRequest createBatch(long number) {
         return createBatch(number, 1);
     }
 
-    static SendEventsRequest createBatch(long number, int eventCount) {
+    public static SendEventsRequest createBatch(long number, int eventCount) {
         var request = SendEventsRequest.newBuilder()
                 .setBatchId("batch-" + number)
                 .addActionNames("view")
@@ -31,7 +31,7 @@ final class TestBatches {
     }
 
     /** Returns the first batch from {@code firstNumber} on that belongs to {@code partition}. */
-    static SendEventsRequest findBatch(long firstNumber, int partition, int partitionCount) {
+    public static SendEventsRequest findBatch(long firstNumber, int partition, int partitionCount) {
         for (long number = firstNumber; ; number++) {
             SendEventsRequest batch = createBatch(number);
             if (RoutingHash.compute(batch).selectPartition(partitionCount) == partition) {
@@ -44,7 +44,7 @@ final class TestBatches {
      * Returns two batches that differ in three IDs and have equal MurmurHash3 values. Bit 36 of the first mixed word
      * becomes the top bit of the hash state, from which the differences in the next two words remove it.
      */
-    static List<SendEventsRequest> createCollidingBatches() {
+    public static List<SendEventsRequest> createCollidingBatches() {
         // With this batch_id the first sorted column, that of the authors, starts at a 16-byte block.
         SendEventsRequest original =
                 createBatch(0, 3).toBuilder().setBatchId("ten-bytes.").build();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.ingest.deduplication.FingerprintEditor;
 import dev.tuvalu.ingest.proto.EventPosition;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.log.CheckpointStore;

@@ -5,7 +5,7 @@ import static dev.tuvalu.core.data.Ranges.checkRange;
 
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Topology;
-import dev.tuvalu.loadgen.Rendezvous.Phase;
+import dev.tuvalu.loadgen.PhaseBarrier.Phase;
 import dev.tuvalu.loadgen.audit.AuditLedger;
 import dev.tuvalu.loadgen.audit.AuditSample;
 import dev.tuvalu.loadgen.audit.CounterReader;
@@ -53,7 +53,7 @@ public final class Benchmark {
     private final BenchSettings settings;
     private final int generatorIndex;
     private final Consumer<String> progress;
-    private final Rendezvous rendezvous;
+    private final PhaseBarrier phaseBarrier;
     private final CounterReader counterReader;
     private final AuditLedger ledger;
 
@@ -65,7 +65,7 @@ public final class Benchmark {
         this.generatorIndex = generatorIndex;
         this.progress = progress;
         AuditSample sample = settings.createAuditSample();
-        rendezvous = new Rendezvous(connection, settings, generatorIndex);
+        phaseBarrier = new PhaseBarrier(connection, settings, generatorIndex);
         counterReader = new CounterReader(connection, sample);
         ledger = new AuditLedger(sample);
     }
@@ -78,24 +78,24 @@ public final class Benchmark {
         }
         if (!skipPreload && settings.mix().popularity() == TrafficMix.Popularity.ACTIVE_SET) {
 
-            rendezvous.announcePhase(Phase.ALLOCATED);
-            rendezvous.waitForPhase(Phase.ALLOCATED, settings.generatorCount(), PRELOAD_TIMEOUT);
+            phaseBarrier.announcePhase(Phase.ALLOCATED);
+            phaseBarrier.waitForPhase(Phase.ALLOCATED, settings.generatorCount(), PRELOAD_TIMEOUT);
             new Visibility(connection).waitForAcknowledgedEvents(PRELOAD_TIMEOUT);
             preloader.sendActiveSet(progress);
             // A backlog would be trained, together with the next events, faster than rows are activated.
             new Visibility(connection).waitForAcknowledgedEvents(PRELOAD_TIMEOUT);
             preloader.activateRows(progress);
         }
-        rendezvous.announcePhase(Phase.PRELOADED);
+        phaseBarrier.announcePhase(Phase.PRELOADED);
         progress.accept("Waiting until the preload of every generator is trained");
         if (generatorIndex > 0) {
-            rendezvous.waitForPhase(Phase.STARTED, 1, PRELOAD_TIMEOUT);
+            phaseBarrier.waitForPhase(Phase.STARTED, 1, PRELOAD_TIMEOUT);
             return createReport(runLoads(createLoadContext()), 0, List.of(), List.of());
         }
-        rendezvous.waitForPhase(Phase.PRELOADED, settings.generatorCount(), PRELOAD_TIMEOUT);
+        phaseBarrier.waitForPhase(Phase.PRELOADED, settings.generatorCount(), PRELOAD_TIMEOUT);
         waitForHealthyReplicas();
         long[] initialCounters = counterReader.readCounters(PRELOAD_TIMEOUT);
-        ledger.countBatch(rendezvous.announcePhase(Phase.STARTED));
+        ledger.countBatch(phaseBarrier.announcePhase(Phase.STARTED));
         LoadContext context = createLoadContext();
         CompletableFuture<List<NodeUsage>> usage = UsageMonitor.measureUsage(connection, context.interval());
         Measurements measurements = runLoads(context);
@@ -117,7 +117,7 @@ public final class Benchmark {
                 Population.FEATURES,
                 WorkloadRequests.ACTION_NAMES);
         checkArgument(
-                !rendezvous.isRunIdUsed(),
+                !phaseBarrier.isRunIdUsed(),
                 "--run-id is \"%s\", which generator %s has already used on this cluster",
                 settings.runId(),
                 generatorIndex);
@@ -155,7 +155,7 @@ public final class Benchmark {
                         settings.seconds(),
                         context.healthyReplicas().size()));
         Measurements measurements = OpenLoop.runLoads(context, ledger);
-        ledger.countBatch(rendezvous.announcePhase(Phase.FINISHED));
+        ledger.countBatch(phaseBarrier.announcePhase(Phase.FINISHED));
         return measurements;
     }
 
@@ -163,7 +163,7 @@ public final class Benchmark {
     private List<Long> auditCluster(long[] initialCounters) {
         progress.accept("Auditing event counts and digests");
         try {
-            rendezvous.waitForPhase(Phase.FINISHED, settings.generatorCount(), AUDIT_TIMEOUT);
+            phaseBarrier.waitForPhase(Phase.FINISHED, settings.generatorCount(), AUDIT_TIMEOUT);
             long[] finalCounters = counterReader.readCounters(AUDIT_TIMEOUT);
             DigestVerifier.Result digests =
                     new DigestVerifier(connection).verifyCopies(LOADING_TIMEOUT, settings.faultedNodes());

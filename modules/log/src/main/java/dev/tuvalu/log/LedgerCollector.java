@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes {@link Orphans}; concurrent collectors are harmless. An orphan is deleted only after this collector has known
+ * Deletes {@link OrphanLedgerDetector}; concurrent collectors are harmless. An orphan is deleted only after this collector has known
  * it for the orphan delay, because deleting a ledger lets the storage nodes forget its fence.
  */
 public final class LedgerCollector {
@@ -53,7 +53,8 @@ public final class LedgerCollector {
                 .collect(Collectors.groupingBy(ledger -> ledger.label().path(), TreeMap::new, Collectors.toList()))
                 .forEach((path, labeled) -> loop.onComplete(
                         futures.mapValue(
-                                storage.metadata().read(path), stored -> Orphans.selectOrphans(path, stored, labeled)),
+                                storage.metadata().read(path),
+                                stored -> OrphanLedgerDetector.selectOrphans(path, stored, labeled)),
                         this::deleteOrphans,
                         LedgerCollector::logFailure));
     }

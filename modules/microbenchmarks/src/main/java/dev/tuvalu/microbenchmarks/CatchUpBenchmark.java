@@ -19,16 +19,16 @@ import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.shard.replication.FollowRoute;
 import dev.tuvalu.shard.replication.ShardFollower;
-import dev.tuvalu.table.DormantInput;
-import dev.tuvalu.table.DormantLoader;
-import dev.tuvalu.table.EncodedStep;
-import dev.tuvalu.table.RowLimit;
 import dev.tuvalu.table.ShardTable;
-import dev.tuvalu.table.StepEncoder;
-import dev.tuvalu.table.SyntheticUpdates;
-import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.eviction.DormantInput;
+import dev.tuvalu.table.eviction.DormantLoader;
+import dev.tuvalu.table.eviction.RowLimit;
+import dev.tuvalu.table.memory.TableMemory;
+import dev.tuvalu.table.step.EncodedStep;
+import dev.tuvalu.table.step.StepEncoder;
+import dev.tuvalu.table.step.SyntheticUpdates;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -231,8 +231,8 @@ public final class CatchUpBenchmark {
     }
 
     private static long getPublishedVersion(LoopbackNode node) {
-        var snapshot = node.copy().getSnapshot();
-        return snapshot == null ? Long.MIN_VALUE : snapshot.version();
+        var readView = node.copy().getReadView();
+        return readView == null ? Long.MIN_VALUE : readView.version();
     }
 
     private static ShardTable getTable(LoopbackNode node) {

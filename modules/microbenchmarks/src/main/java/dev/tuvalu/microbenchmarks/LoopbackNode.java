@@ -10,9 +10,9 @@ import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.node.disk.LocalDisk;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardStore;
-import dev.tuvalu.shard.replication.SegmentDonor;
+import dev.tuvalu.shard.replication.SegmentServer;
 import dev.tuvalu.shard.replication.StepServer;
-import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.transport.NettyTransport;
 import dev.tuvalu.transport.ThreadEventLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -40,7 +40,7 @@ record LoopbackNode(NodeContext context, Cluster cluster, Member member, ShardCo
         var memory = new TableMemory(new LocalDisk(dataDirectory, OptionalLong.of(Long.MAX_VALUE), loop).getDisk());
         var store = new ShardStore(context, memory, hasOptimizerState);
         StepServer.registerAcceptor(context.transport(), store::findCopy);
-        SegmentDonor.registerHandler(context, store);
+        SegmentServer.registerHandler(context, store);
         Member member = Member.newBuilder()
                 .setName(name)
                 .setAddress(transport.getAddress())

@@ -6,9 +6,9 @@ import static dev.tuvalu.microbenchmarks.TableFixture.STEP_ROW_COUNT;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
-import dev.tuvalu.table.EncodedStep;
 import dev.tuvalu.table.RowReader;
 import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.step.EncodedStep;
 import java.util.SplittableRandom;
 
 /**

@@ -4,6 +4,7 @@ import static dev.tuvalu.model.SkipRecords.HASH_COUNT;
 import static dev.tuvalu.model.SkipRecords.JACOBIAN_LENGTH;
 
 import dev.tuvalu.model.LastRankSolver.Target;
+import dev.tuvalu.model.math.VectorMath;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

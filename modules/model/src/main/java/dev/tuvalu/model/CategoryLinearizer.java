@@ -4,6 +4,10 @@ import static dev.tuvalu.model.SkipRecords.JACOBIAN_LENGTH;
 
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.dense.InputOrder;
+import dev.tuvalu.model.math.Matrix;
+import dev.tuvalu.model.math.VectorMath;
 
 /**
  * Approximates a category's logit for the first objective by a linear function of the user's embedding, with all other

@@ -10,7 +10,7 @@ package dev.tuvalu.model;
  * <p>Damping grows from 1 with the group's event count in the step. With few events, the prior and the evidence already
  * make the step short.
  */
-final class Damping {
+public final class Damping {
     private static final float CURRENT_PER_FEATURE = 1.5f;
     private static final float DELAYED_PER_FEATURE = 14;
     private static final float GLOBAL_BIAS_LIMIT = 4;
@@ -30,33 +30,33 @@ final class Damping {
     }
 
     /** Returns the damping for a gradient that holds at the group's committed weights. */
-    static Damping createForCurrentGradients(int featureCount) {
+    public static Damping createForCurrentGradients(int featureCount) {
         return new Damping(CURRENT_PER_FEATURE * featureCount, HALF_LIMIT_EVENTS);
     }
 
     /** Returns the damping for a gradient of an embedding that may be up to 10 steps old. */
-    static Damping createForDelayedGradients(int featureCount, int objectiveCount) {
+    public static Damping createForDelayedGradients(int featureCount, int objectiveCount) {
         // With several objectives, the estimate of the curvature along the gradient is less reliable.
         int margin = objectiveCount > 1 ? 2 : 1;
         return new Damping(margin * DELAYED_PER_FEATURE * featureCount, DELAYED_HALF_LIMIT_EVENTS);
     }
 
     /** Returns the damping of a dense layer, which takes part in every step and need not change quickly. */
-    static Damping createForDenseLayers() {
+    public static Damping createForDenseLayers() {
         return new Damping(DENSE_LIMIT, HALF_LIMIT_EVENTS);
     }
 
     /** Returns a light damping, so that the global bias removes an error of all events before the rows absorb it. */
-    static Damping createForGlobalBiases() {
+    public static Damping createForGlobalBiases() {
         return new Damping(GLOBAL_BIAS_LIMIT, HALF_LIMIT_EVENTS);
     }
 
-    static Damping createForScales() {
+    public static Damping createForScales() {
         return new Damping(SCALE_LIMIT, HALF_LIMIT_EVENTS);
     }
 
     /** Ignores the events' weights, because a factor that grew with an event's weight would cancel that weight. */
-    float computeFactor(float eventCount) {
+    public float computeFactor(float eventCount) {
         return 1 + (limit - 1) * (eventCount - 1) / (eventCount + halfLimitEvents);
     }
 }

@@ -2,6 +2,7 @@ package dev.tuvalu.model;
 
 import static dev.tuvalu.model.SkipRecords.JACOBIAN_LENGTH;
 
+import dev.tuvalu.model.math.VectorMath;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -10,9 +10,9 @@ package dev.tuvalu.model;
  * <p>A step's curvature is at least that of the loss along the group's gradient, so the group removes at most
  * {@code 1 / damping} of the error in one step, whatever the event count.
  */
-final class LearningRate {
+public final class LearningRate {
     /** The limit on the change of one parameter in one step. */
-    static final float MAX_UPDATE = 1;
+    public static final float MAX_UPDATE = 1;
 
     private static final float MAX_EVIDENCE = 0x1p24f;
 
@@ -21,13 +21,13 @@ final class LearningRate {
     private final float evidencePerCurvature;
 
     /** Creates the rate of a group whose events spread their curvature over {@code directionCount} directions. */
-    LearningRate(float variance, float memoryEvents, int directionCount) {
+    public LearningRate(float variance, float memoryEvents, int directionCount) {
         priorPrecision = 1 / variance;
         decayPerEvent = 1 / memoryEvents;
         evidencePerCurvature = 1f / Math.max(1, directionCount);
     }
 
-    float computeRate(float evidence, float curvature, float damping) {
+    public float computeRate(float evidence, float curvature, float damping) {
         return 1 / (priorPrecision + evidence + damping * curvature);
     }
 
@@ -35,7 +35,7 @@ final class LearningRate {
      * Returns the evidence after a step, which is finite and not negative for any curvature. The step's own curvature
      * decays too, so that one large step leaves a row as responsive as the same events in many steps.
      */
-    float updateEvidence(float evidence, float curvature, float weightSum) {
+    public float updateEvidence(float evidence, float curvature, float weightSum) {
         float updated = (evidence + curvature * evidencePerCurvature) / (1 + weightSum * decayPerEvent);
         return updated >= 0 ? (updated < MAX_EVIDENCE ? updated : MAX_EVIDENCE) : evidence;
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.data.SchemaParser;
+import dev.tuvalu.model.math.MatrixMath;
 import java.util.stream.IntStream;
 
 /**
@@ -67,7 +68,7 @@ public record ModelSettings(
                 .orElse(-1);
     }
 
-    float getEmbeddingDecay(int feature) {
+    public float getEmbeddingDecay(int feature) {
         return features.get(feature).initialNorm() >= MIN_DECAYING_NORM ? embeddingDecay : 0;
     }
 

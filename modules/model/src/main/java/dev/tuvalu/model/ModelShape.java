@@ -1,11 +1,13 @@
 package dev.tuvalu.model;
 
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.math.MatrixMath;
+import dev.tuvalu.model.math.VectorMath;
 
 /**
  * The layout of the dense network's inputs and parameters.
  *
- * <p>Each embedding is padded with zeros to a multiple of 16 inputs, at its <i>position</i> in {@link InputOrder}. The
+ * <p>Each embedding is padded with zeros to a multiple of 16 inputs, at its <i>position</i> in {@code InputOrder}. The
  * parameters are the hidden weights (input by input), the hidden biases, the output weights of each objective, the
  * global bias of each objective, and then the <i>scales</i> of each objective:
  *
@@ -18,73 +20,73 @@ import dev.tuvalu.core.data.Schema;
  * <p>A <i>group</i> is a range of parameters with a learning rate of its own: the hidden layer, an objective's output
  * weights, a global bias or a single scale. Groups are numbered in the order of their parameters.
  */
-record ModelShape(int featureCount, int dimension, int hiddenUnitCount, int objectiveCount) {
-    static final int HIDDEN_GROUP = 0;
+public record ModelShape(int featureCount, int dimension, int hiddenUnitCount, int objectiveCount) {
+    public static final int HIDDEN_GROUP = 0;
 
-    ModelShape(Schema schema, ModelSettings settings) {
+    public ModelShape(Schema schema, ModelSettings settings) {
         this(schema.getFeatureCount(), schema.dimension(), settings.hiddenUnitCount(), schema.getObjectiveCount());
     }
 
-    int getPaddedDimension() {
+    public int getPaddedDimension() {
         return roundUp(dimension, VectorMath.MAX_LANES);
     }
 
-    int getInputCount() {
+    public int getInputCount() {
         return roundUp(featureCount * getPaddedDimension(), MatrixMath.TILE_COLUMNS);
     }
 
-    int getHiddenBiasOffset() {
+    public int getHiddenBiasOffset() {
         return getInputCount() * hiddenUnitCount;
     }
 
-    int getOutputWeightOffset(int objective) {
+    public int getOutputWeightOffset(int objective) {
         return getHiddenBiasOffset() + (1 + objective) * hiddenUnitCount;
     }
 
-    int getGlobalBiasOffset(int objective) {
+    public int getGlobalBiasOffset(int objective) {
         return getOutputWeightOffset(objectiveCount) + objective;
     }
 
-    int getBiasScaleOffset(int objective) {
+    public int getBiasScaleOffset(int objective) {
         return getGlobalBiasOffset(objectiveCount) + objective * getScaleCount();
     }
 
     /** Returns the index of the scale of the pair of positions 0 and {@code position}; further pairs follow it. */
-    int getPairScaleOffset(int objective, int position) {
+    public int getPairScaleOffset(int objective, int position) {
         return getBiasScaleOffset(objective) + featureCount + countPairs(position);
     }
 
-    int getDimensionScaleOffset(int objective) {
+    public int getDimensionScaleOffset(int objective) {
         return getPairScaleOffset(objective, featureCount);
     }
 
-    boolean hasDimensionScales() {
+    public boolean hasDimensionScales() {
         return objectiveCount > 1;
     }
 
     /** Returns the number of scales of one objective. */
-    int getScaleCount() {
+    public int getScaleCount() {
         return featureCount + countPairs(featureCount) + (hasDimensionScales() ? getPaddedDimension() : 0);
     }
 
-    int getParameterCount() {
+    public int getParameterCount() {
         return getBiasScaleOffset(objectiveCount);
     }
 
-    int getOutputGroup(int objective) {
+    public int getOutputGroup(int objective) {
         return 1 + objective;
     }
 
-    int getGlobalBiasGroup(int objective) {
+    public int getGlobalBiasGroup(int objective) {
         return getScalarGroup(getGlobalBiasOffset(objective));
     }
 
     /** Returns the group of the global bias or scale with the index {@code parameter}. */
-    int getScalarGroup(int parameter) {
+    public int getScalarGroup(int parameter) {
         return getOutputGroup(objectiveCount) + parameter - getGlobalBiasOffset(0);
     }
 
-    int getGroupCount() {
+    public int getGroupCount() {
         return getScalarGroup(getParameterCount());
     }
 

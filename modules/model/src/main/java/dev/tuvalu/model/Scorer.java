@@ -3,6 +3,11 @@ package dev.tuvalu.model;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.dense.ForwardPass;
+import dev.tuvalu.model.dense.InputBlock;
+import dev.tuvalu.model.dense.InputOrder;
+import dev.tuvalu.model.row.RowIndexes;
 
 /**
  * Scores the candidates of one request without allocating. Each thread needs its own instance.

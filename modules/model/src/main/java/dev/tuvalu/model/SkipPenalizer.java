@@ -3,6 +3,8 @@ package dev.tuvalu.model;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.row.RowIndexes;
 
 /** Applies the users' {@link SkipPenalties} to scores. An instance is not thread-safe. */
 public final class SkipPenalizer {

@@ -4,6 +4,7 @@ import static dev.tuvalu.model.ActiveRun.SUCCESSIVE_SPAN;
 import static dev.tuvalu.model.SkipRecords.JACOBIAN_LENGTH;
 
 import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.model.math.VectorMath;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

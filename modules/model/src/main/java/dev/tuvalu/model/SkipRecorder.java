@@ -4,6 +4,9 @@ import dev.tuvalu.core.data.EventLabels;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.row.RowIndexes;
+import dev.tuvalu.model.row.RowOptimizer;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 

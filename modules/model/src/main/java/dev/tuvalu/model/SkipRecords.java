@@ -1,6 +1,7 @@
 package dev.tuvalu.model;
 
 import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.model.dense.DenseNetwork;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;

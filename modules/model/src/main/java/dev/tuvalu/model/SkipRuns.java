@@ -75,7 +75,7 @@ public final class SkipRuns {
     }
 
     /** Returns the feature that has the users' rows, or -1 without a responsive pair whose user embedding learns. */
-    static int findUserTable(Schema schema, ModelSettings settings) {
+    public static int findUserTable(Schema schema, ModelSettings settings) {
         int user = settings.findResponsiveFeature(schema, Schema.Side.REQUEST);
         if (user < 0 || settings.findResponsiveFeature(schema, Schema.Side.CANDIDATE) < 0) {
             return -1;

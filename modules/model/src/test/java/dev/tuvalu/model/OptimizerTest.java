@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.model.dense.DenseGradient;
+import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.dense.DenseOptimizer;
+import dev.tuvalu.model.row.RowGradients;
+import dev.tuvalu.model.row.RowOptimizer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;

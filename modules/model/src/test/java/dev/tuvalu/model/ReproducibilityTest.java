@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Floats;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.row.RowIndexes;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;

@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.dense.ForwardPass;
+import dev.tuvalu.model.dense.InputBlock;
+import dev.tuvalu.model.math.VectorMath;
+import dev.tuvalu.model.row.RowIndexes;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

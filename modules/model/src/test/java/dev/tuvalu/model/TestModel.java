@@ -5,6 +5,10 @@ import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.dense.LabelWeights;
+import dev.tuvalu.model.row.EmbeddingSeeds;
+import dev.tuvalu.model.row.RowIndexes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -12,16 +16,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A model configuration with random weights, and the scalar, double-precision reference of its logit. */
-record TestModel(Schema schema, ModelSettings settings) {
+public record TestModel(Schema schema, ModelSettings settings) {
     static final String LIST_OVERRIDES = """
             model.features = [user, clip, tags, history, author]
             features { user.optional = true, author.optional = true, tags.max_ids = 3 }
             features.history { side = request, table = clip, max_ids = 5 }
             """;
 
-    static final TestModel DEFAULT = parseConfig("");
+    public static final TestModel DEFAULT = parseConfig("");
 
-    static TestModel parseConfig(String overrides) {
+    public static TestModel parseConfig(String overrides) {
         Config config = ConfigFactory.parseString(overrides).withFallback(ConfigFactory.defaultReference());
         return new TestModel(Schema.fromConfig(config), ModelSettings.fromConfig(config));
     }
@@ -43,7 +47,7 @@ record TestModel(Schema schema, ModelSettings settings) {
                 LIST_OVERRIDES + "model.dimension = 21, model.objectives = [finish, like, share]");
     }
 
-    DenseNetwork createRandomNetwork(Random random) {
+    public DenseNetwork createRandomNetwork(Random random) {
         return createRandomNetwork(random, new ModelShape(schema, settings).getParameterCount());
     }
 
@@ -61,7 +65,7 @@ record TestModel(Schema schema, ModelSettings settings) {
                 EmbeddingSeeds.createInitial(shape.featureCount()));
     }
 
-    RowBatch createRandomRows(int rowCount, Random random) {
+    public RowBatch createRandomRows(int rowCount, Random random) {
         var rows = new RowBatch(schema);
         rows.reserveRows(rowCount);
         for (int index = 0; index < rowCount * rows.getRowLength(); index++) {
@@ -74,7 +78,7 @@ record TestModel(Schema schema, ModelSettings settings) {
         return schema.features().get(feature).side() == Schema.Side.REQUEST;
     }
 
-    static double[][] readRows(RowBatch rows, int rowCount) {
+    public static double[][] readRows(RowBatch rows, int rowCount) {
         var values = new double[rowCount][rows.getRowLength()];
         for (int index = 0; index < rowCount * rows.getRowLength(); index++) {
             values[index / rows.getRowLength()][index % rows.getRowLength()] =
@@ -83,7 +87,7 @@ record TestModel(Schema schema, ModelSettings settings) {
         return values;
     }
 
-    static double[] readParameters(DenseNetwork network) {
+    public static double[] readParameters(DenseNetwork network) {
         var values = new double[network.getParameters().length];
         for (int index = 0; index < values.length; index++) {
             values[index] = network.getParameters()[index];
@@ -92,14 +96,14 @@ record TestModel(Schema schema, ModelSettings settings) {
     }
 
     /** Draws the rows of one feature in one event, with any permitted number of IDs. */
-    int[] drawRows(int feature, int rowCount, Random random) {
+    public int[] drawRows(int feature, int rowCount, Random random) {
         Schema.Feature definition = schema.getFeature(feature);
         int idCount = definition.hasVariableIdCount() ? random.nextInt(definition.getMaxIdCount() + 1) : 1;
         return random.ints(idCount, 0, rowCount).toArray();
     }
 
     /** @param rowsByEvent the row indexes by event and feature */
-    RowIndexes createRowIndexes(int[][][] rowsByEvent) {
+    public RowIndexes createRowIndexes(int[][][] rowsByEvent) {
         var rowIndexes = new RowIndexes(schema.getFeatureCount(), 0);
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
             var starts = new int[rowsByEvent.length + 1];
@@ -116,7 +120,7 @@ record TestModel(Schema schema, ModelSettings settings) {
     }
 
     /** Computes one probability of an event, given the indexes into {@code rows} of each feature. */
-    double computeProbability(double[] parameters, double[][] rows, int[][] eventRows, int objective) {
+    public double computeProbability(double[] parameters, double[][] rows, int[][] eventRows, int objective) {
         var shape = new ModelShape(schema, settings);
         int dimension = schema.dimension();
         List<double[]> inputs = Stream.of(true, false)

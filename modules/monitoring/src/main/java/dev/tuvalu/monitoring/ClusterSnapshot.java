@@ -40,19 +40,20 @@ final class ClusterSnapshot {
     private final ClusterView view;
     private final Schema schema;
     private final Map<String, NodeSample> samples;
-    private final Verdict verdict;
+    private final HealthEvaluator evaluator;
 
-    /** {@code samples} is by node name, and {@code controllerError} is as for {@link Verdict}. */
+    /** {@code samples} is by node name, and {@code controllerError} is as for {@link HealthEvaluator}. */
     ClusterSnapshot(ClusterView view, Schema schema, Map<String, NodeSample> samples, String controllerError) {
         this.view = view;
         this.schema = schema;
         this.samples = samples;
-        this.verdict = new Verdict(view, controllerError, member -> getState(member, samples.get(member.getName())));
+        this.evaluator =
+                new HealthEvaluator(view, controllerError, member -> getState(member, samples.get(member.getName())));
         addSampledDelays();
     }
 
     ClusterHealth buildHealth() {
-        ClusterHealth.Builder health = verdict.buildHealth().addAllNodes(verdict.describeNodes());
+        ClusterHealth.Builder health = evaluator.buildHealth().addAllNodes(evaluator.describeNodes());
         countRows().ifPresent(health::setRowCount);
         return health.build();
     }
@@ -94,9 +95,9 @@ final class ClusterSnapshot {
 
     /** The placement has a delay only from a replica's second check on, whereas the overview shows it at once. */
     private void addSampledDelays() {
-        List<String> readyNames = verdict.listNodes(Role.REPLICA).stream()
+        List<String> readyNames = evaluator.listNodes(Role.REPLICA).stream()
                 .filter(node -> node.state().isReady())
-                .map(Verdict.Node::name)
+                .map(HealthEvaluator.Node::name)
                 .toList();
         boolean isTrainingBehind =
                 !readyNames.isEmpty() && readyNames.stream().allMatch(name -> hasDelay(name, ShardStatus::getAgeMs));
@@ -105,10 +106,10 @@ final class ClusterSnapshot {
                         || (!isTrainingBehind && hasDelay(name, ShardStatus::getAgeMs)))
                 .toList();
         if (isTrainingBehind) {
-            verdict.addReasonIfAbsent(HealthCause.TRAINING_BEHIND, ProblemDetector.AGE_DETAIL);
+            evaluator.addReasonIfAbsent(HealthCause.TRAINING_BEHIND, ProblemDetector.AGE_DETAIL);
         }
         if (!laggingNames.isEmpty()) {
-            verdict.addReasonIfAbsent(
+            evaluator.addReasonIfAbsent(
                     HealthCause.REPLICA_LAGGING,
                     "%s (on %s)".formatted(ProblemDetector.LAG_DETAIL, NameLists.joinNames(laggingNames)));
         }
@@ -132,7 +133,7 @@ final class ClusterSnapshot {
     }
 
     private RoleCount countNodes(Role role) {
-        List<NodeState> states = Lists.transform(verdict.listNodes(role), Verdict.Node::state);
+        List<NodeState> states = Lists.transform(evaluator.listNodes(role), HealthEvaluator.Node::state);
         return RoleCount.newBuilder()
                 .setRole(EnumNames.formatName(role))
                 .setReadyCount((int) states.stream().filter(NodeState::isReady).count())
@@ -190,14 +191,14 @@ final class ClusterSnapshot {
     }
 
     private List<ReplicaLag> listReplicaLags() {
-        return verdict.listNodes(Role.REPLICA).stream()
+        return evaluator.listNodes(Role.REPLICA).stream()
                 .map(this::createReplicaLag)
                 .sorted(comparingLong(ClusterSnapshot::findMaxLagMillis).reversed())
                 .limit(Math.clamp(MAX_MAP_CELLS / (schema.shardCount() + 1), 1, MAX_MAP_REPLICAS))
                 .toList();
     }
 
-    private ReplicaLag createReplicaLag(Verdict.Node replica) {
+    private ReplicaLag createReplicaLag(HealthEvaluator.Node replica) {
         var lag = ReplicaLag.newBuilder().setName(replica.name()).setState(EnumNames.formatName(replica.state()));
         Member member = view.findMember(replica.name());
         lag.setScorer(member != null && member.getScorer());

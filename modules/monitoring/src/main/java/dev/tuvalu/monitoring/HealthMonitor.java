@@ -12,13 +12,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A node's current {@link Verdict}, which needs no call to another node, and the metrics that export it. Thread-safe. */
+/** A node's current {@link HealthEvaluator}, which needs no call to another node, and the metrics that export it. Thread-safe. */
 public final class HealthMonitor {
-    private record CachedVerdict(ClusterView view, String controllerError, Verdict verdict) {}
+    private record CachedEvaluator(ClusterView view, String controllerError, HealthEvaluator evaluator) {}
 
     private final Cluster cluster;
     private final Supplier<String> controllerError;
-    private volatile @Nullable CachedVerdict cached;
+    private volatile @Nullable CachedEvaluator cached;
 
     /** {@code controllerError} says why this node has no current placement, and is empty if it has one. */
     public HealthMonitor(Cluster cluster, Supplier<String> controllerError) {
@@ -28,7 +28,7 @@ public final class HealthMonitor {
 
     /** Returns the verdict and its reasons, without the nodes. */
     public ClusterHealth getHealth() {
-        return getVerdict().buildHealth().build();
+        return getEvaluator().buildHealth().build();
     }
 
     public void registerGauges(MeterRegistry registry, Role ownRole, BooleanSupplier readiness) {
@@ -65,23 +65,23 @@ public final class HealthMonitor {
 
     /** A node that is cut off must not keep an alert firing with its outdated placement. */
     private double measureCause(HealthCause cause) {
-        Verdict verdict = getVerdict();
-        if (cause != HealthCause.NO_CONTROLLER && verdict.hasCause(HealthCause.NO_CONTROLLER)) {
+        HealthEvaluator evaluator = getEvaluator();
+        if (cause != HealthCause.NO_CONTROLLER && evaluator.hasCause(HealthCause.NO_CONTROLLER)) {
             return Double.NaN;
         }
-        return verdict.hasCause(cause) ? 1 : 0;
+        return evaluator.hasCause(cause) ? 1 : 0;
     }
 
-    private Verdict getVerdict() {
+    private HealthEvaluator getEvaluator() {
         ClusterView view = cluster.getView();
         String error = getControllerError();
-        CachedVerdict current = cached;
+        CachedEvaluator current = cached;
         if (current == null
                 || !current.view().equals(view)
                 || !current.controllerError().equals(error)) {
-            current = new CachedVerdict(view, error, new Verdict(view, error, NodeState::fromMember));
+            current = new CachedEvaluator(view, error, new HealthEvaluator(view, error, NodeState::fromMember));
             cached = current;
         }
-        return current.verdict();
+        return current.evaluator();
     }
 }

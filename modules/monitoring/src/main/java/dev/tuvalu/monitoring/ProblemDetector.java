@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 
 /**
  * Adds what a node observes about itself and the storage to its heartbeats, from which it reaches the placement and every
- * {@link Verdict}. Confined to the control loop.
+ * {@link HealthEvaluator}. Confined to the control loop.
  */
 public final class ProblemDetector {
     /** The interval of the readings, so the windows below are in seconds. */

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.controller.Controller;
-import dev.tuvalu.controller.MembershipClient;
+import dev.tuvalu.controller.membership.MembershipClient;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.proto.Member;
@@ -26,7 +26,7 @@ import dev.tuvalu.serving.ReplicaNode;
 import dev.tuvalu.serving.ScorerSettings;
 import dev.tuvalu.shard.CapacityReporter;
 import dev.tuvalu.storage.disk.DiskStalls;
-import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.trainer.TrainerNode;
 import dev.tuvalu.trainer.owner.LogSealer;
 import java.util.List;
@@ -51,7 +51,7 @@ public final class RoleAssembler {
     /** Why the node has not joined yet, as a suffix for messages. */
     private volatile String joinError = "";
 
-    private volatile @Nullable Departure departure;
+    private volatile @Nullable GracefulShutdown shutdown;
 
     public RoleAssembler(NodeContext unboundContext, Member self, List<String> coordinators) {
         this.unboundContext = unboundContext;
@@ -75,8 +75,8 @@ public final class RoleAssembler {
 
     /** Moves the node's work and traffic to other nodes, and completes when its process may exit. Thread-safe. */
     public CompletableFuture<Void> leaveCluster() {
-        Departure current = departure;
-        return current == null ? completedFuture(null) : current.startDeparture();
+        GracefulShutdown current = shutdown;
+        return current == null ? completedFuture(null) : current.startGracefulShutdown();
     }
 
     public void startCoordinator(Storage storage) {
@@ -147,7 +147,7 @@ public final class RoleAssembler {
     /** While its gate is closed, the replica loads its shards but reports none, so no client, peer or follower uses it. */
     public NodeServices startReplica(TableMemory memory, BooleanSupplier isWarm) {
         var replica = new ReplicaNode(context, cluster, memory);
-        var gate = new ColdReplicaGate(context.name(), cluster, isWarm);
+        var gate = new WarmupReadinessCheck(context.name(), cluster, isWarm);
         var capacity = new CapacityReporter(context, cluster, replica.getStore(), Role.REPLICA);
         NodeAdmin admin = joinCluster(new MemberRole(
                 replica::start,
@@ -174,10 +174,10 @@ public final class RoleAssembler {
                 self,
                 coordinators,
                 () -> detector.completeReport(role.report().get()));
-        var nodeDeparture = new Departure(context.controlLoop(), membership);
-        departure = nodeDeparture;
+        var gracefulShutdown = new GracefulShutdown(context.controlLoop(), membership);
+        shutdown = gracefulShutdown;
         BooleanSupplier readiness =
-                () -> !nodeDeparture.hasStarted() && role.readiness().getAsBoolean();
+                () -> !gracefulShutdown.hasStarted() && role.readiness().getAsBoolean();
         var health = new HealthMonitor(cluster, () -> membership.getControllerError() + joinError);
         health.registerGauges(context.metrics(), self.getRole(), readiness);
         var overviews = new OverviewCollector(context, cluster, health);

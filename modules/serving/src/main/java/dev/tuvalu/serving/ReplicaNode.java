@@ -10,15 +10,15 @@ import dev.tuvalu.core.service.RowService;
 import dev.tuvalu.shard.DiskFailureMonitor;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardDiskSizes;
-import dev.tuvalu.shard.ShardSnapshot;
+import dev.tuvalu.shard.ShardReadView;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.read.FreshnessProof;
 import dev.tuvalu.shard.read.ShardReader;
 import dev.tuvalu.shard.replication.FollowRoute;
-import dev.tuvalu.shard.replication.SegmentDonor;
+import dev.tuvalu.shard.replication.SegmentServer;
 import dev.tuvalu.shard.replication.ShardFollower;
 import dev.tuvalu.shard.replication.StepServer;
-import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.memory.TableMemory;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.Collections;
@@ -74,7 +74,7 @@ public final class ReplicaNode {
 
     public void start() {
         StepServer.registerAcceptor(context.transport(), store::findCopy);
-        SegmentDonor.registerHandler(context, store);
+        SegmentServer.registerHandler(context, store);
         registerGauge("tuvalu.serving.lag", "every committed step", FreshnessProof::lagProvedNanos);
         registerGauge("tuvalu.serving.age", "every acknowledged event", FreshnessProof::ageProvedNanos);
         cluster.addListener(this::applyPlacement);
@@ -118,7 +118,7 @@ public final class ReplicaNode {
         return store.buildStatus((shard, status) -> {
             FreshnessProof proof = reader.getProof(shard);
             String state = reader.hasLaggingCopy(shard) ? "lagging" : "serving";
-            status.setState(store.findSnapshot(shard) == null ? "loading" : state)
+            status.setState(store.findReadView(shard) == null ? "loading" : state)
                     .setLagMs(FreshnessProof.convertToMillis(context.getNanos() - proof.lagProvedNanos()))
                     .setAgeMs(FreshnessProof.convertToMillis(context.getNanos() - proof.ageProvedNanos()));
         });
@@ -150,8 +150,8 @@ public final class ReplicaNode {
     }
 
     private boolean hasDormantRows(int shard) {
-        ShardSnapshot snapshot = store.findSnapshot(shard);
-        return snapshot != null && snapshot.table() != null && snapshot.table().hasDormantRows();
+        ShardReadView readView = store.findReadView(shard);
+        return readView != null && readView.table() != null && readView.table().hasDormantRows();
     }
 
     private void applyPlacement() {

@@ -4,11 +4,11 @@ import static dev.tuvalu.core.storage.StoredMessages.parseMessage;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import dev.tuvalu.model.DenseNetwork;
+import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.shard.proto.DenseSegment;
 import dev.tuvalu.shard.proto.DenseTrainingState;
 import dev.tuvalu.shard.proto.Step;
-import dev.tuvalu.table.SegmentDigest;
+import dev.tuvalu.table.codec.SegmentDigest;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

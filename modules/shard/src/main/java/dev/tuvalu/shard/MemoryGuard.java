@@ -1,8 +1,8 @@
 package dev.tuvalu.shard;
 
 import dev.tuvalu.core.runtime.EventLoop;
-import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.memory.TableMemory;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -69,10 +69,10 @@ public final class MemoryGuard {
 
     /** Returns the memory of the copy if it is complete and not owned, or else 0. */
     long getFollowerBytes() {
-        ShardSnapshot snapshot = copy.getSnapshot();
-        return owned || snapshot == null || snapshot.table() == null
+        ShardReadView readView = copy.getReadView();
+        return owned || readView == null || readView.table() == null
                 ? 0
-                : snapshot.table().getSizeBytes();
+                : readView.table().getSizeBytes();
     }
 
     /** Returns whether the copy may keep its state. Otherwise the caller must discard it. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <em>complete</em> once every segment is at the stream's version. {@link #discardState} returns to unset. Only a
  * complete copy publishes a snapshot, and only committed steps are ever added, so a copy never rolls a step back.
  *
- * <p>Confined to its loop, except for {@link #getSnapshot} and {@link #awaitSnapshot}.
+ * <p>Confined to its loop, except for {@link #getReadView} and {@link #awaitReadView}.
  */
 public final class ShardCopy {
     private static final int CHUNK_BYTES = 512 << 10;
@@ -62,7 +62,7 @@ public final class ShardCopy {
     }
 
     private record Waiter(
-            Predicate<ShardSnapshot> condition, CompletableFuture<Boolean> result, EventLoop.Timer timer) {}
+            Predicate<ShardReadView> condition, CompletableFuture<Boolean> result, EventLoop.Timer timer) {}
 
     private final int shard;
     private final EventLoop loop;
@@ -76,7 +76,7 @@ public final class ShardCopy {
     private final List<DigestJob> digestJobs = new ArrayList<>();
     private @Nullable ShardState state;
     private Step lastStep = Step.getDefaultInstance();
-    private volatile @Nullable ShardSnapshot snapshot;
+    private volatile @Nullable ShardReadView readView;
     private volatile @Nullable DormantTier dormantTier;
 
     ShardCopy(
@@ -119,17 +119,17 @@ public final class ShardCopy {
     }
 
     /** Returns the latest snapshot, or null unless the copy is complete. */
-    public @Nullable ShardSnapshot getSnapshot() {
-        return snapshot;
+    public @Nullable ShardReadView getReadView() {
+        return readView;
     }
 
     public boolean isComplete() {
-        return snapshot != null;
+        return readView != null;
     }
 
     /** Returns whether the copy is complete and stores the first {@code activeRowLimit} rows of each segment. */
     public boolean coversRows(int activeRowLimit) {
-        ShardSnapshot current = snapshot;
+        ShardReadView current = readView;
         return current != null && (current.table() == null || current.table().coversRows(activeRowLimit));
     }
 
@@ -255,10 +255,10 @@ public final class ShardCopy {
     }
 
     /** Completes with true once a snapshot meets {@code condition}, or with false after {@code timeout}. */
-    public CompletableFuture<Boolean> awaitSnapshot(Predicate<ShardSnapshot> condition, Duration timeout) {
+    public CompletableFuture<Boolean> awaitReadView(Predicate<ShardReadView> condition, Duration timeout) {
         var result = new CompletableFuture<Boolean>();
         loop.execute(() -> {
-            ShardSnapshot current = snapshot;
+            ShardReadView current = readView;
             if (current != null && condition.test(current)) {
                 result.complete(true);
             } else {
@@ -272,7 +272,7 @@ public final class ShardCopy {
         return result;
     }
 
-    /** Completes the pending calls of {@link #awaitSnapshot} with false, because no further step will arrive. */
+    /** Completes the pending calls of {@link #awaitReadView} with false, because no further step will arrive. */
     void cancelWaiters() {
         List<Waiter> cancelled = List.copyOf(waiters);
         waiters.clear();
@@ -307,7 +307,7 @@ public final class ShardCopy {
     }
 
     private void replaceState(@Nullable ShardState newState, long version) {
-        snapshot = null;
+        readView = null;
         if (state != null) {
             state.close();
         }
@@ -325,17 +325,17 @@ public final class ShardCopy {
         ShardState current = getState();
         long version = getVersion();
         boolean hasWatermarks = lastStep.getWatermarksCount() > 0;
-        if (snapshot == null
+        if (readView == null
                 && !(hasWatermarks && current.getMinVersion() == version && current.getMaxVersion() == version)) {
             return;
         }
         DormantTier tier = dormantTier;
-        if (snapshot == null && tier != null) {
+        if (readView == null && tier != null) {
             tier.deleteSpareFiles();
         }
         var watermarks = new long[lastStep.getWatermarksCount()];
         Arrays.setAll(watermarks, lastStep::getWatermarks);
-        var published = new ShardSnapshot(
+        var published = new ShardReadView(
                 version,
                 watermarks,
                 loop.getNanos(),
@@ -345,7 +345,7 @@ public final class ShardCopy {
                 current instanceof DenseState dense ? dense.getNetwork() : null,
                 current instanceof DenseState dense ? dense.getEncodedNetwork() : ByteString.EMPTY,
                 lastStep.getOperationState().hasIncompleteRestore());
-        snapshot = published;
+        readView = published;
         waiters.removeIf(waiter -> {
             if (waiter.condition().test(published)) {
                 waiter.timer().cancel();

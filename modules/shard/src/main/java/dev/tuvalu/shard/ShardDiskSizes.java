@@ -20,9 +20,9 @@ public final class ShardDiskSizes {
 
     private static long findMaxFileBytes(ShardStore store, boolean withOptimizerState) {
         long sizeBytes = store.listCompleteShards().stream()
-                .map(store::findSnapshot)
+                .map(store::findReadView)
                 .filter(Objects::nonNull)
-                .map(ShardSnapshot::table)
+                .map(ShardReadView::table)
                 .filter(Objects::nonNull)
                 .mapToLong(table -> estimateFileBytes(table, withOptimizerState))
                 .max()

@@ -2,7 +2,7 @@ package dev.tuvalu.shard;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.shard.proto.Step;
-import dev.tuvalu.table.SegmentDigest;
+import dev.tuvalu.table.codec.SegmentDigest;
 import java.util.List;
 
 /**

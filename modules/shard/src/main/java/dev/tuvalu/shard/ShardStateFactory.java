@@ -1,10 +1,10 @@
 package dev.tuvalu.shard;
 
 import com.google.protobuf.ByteString;
-import dev.tuvalu.model.DenseNetwork;
+import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.TableLayout;
-import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.memory.TableMemory;
 import java.util.function.Function;
 
 /** Creates the states of one node's copies. */

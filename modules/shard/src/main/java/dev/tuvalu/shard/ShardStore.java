@@ -13,12 +13,12 @@ import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopBalancer;
 import dev.tuvalu.core.runtime.NodeContext;
-import dev.tuvalu.model.DenseNetwork;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.table.ShardTable;
-import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.table.dormant.DormantDisk;
+import dev.tuvalu.table.memory.TableMemory;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
@@ -114,9 +114,9 @@ public final class ShardStore {
         return shard >= 0 && shard < copies.length() ? copies.get(shard) : null;
     }
 
-    public @Nullable ShardSnapshot findSnapshot(int shard) {
+    public @Nullable ShardReadView findReadView(int shard) {
         ShardCopy copy = copies.get(shard);
-        return copy == null ? null : copy.getSnapshot();
+        return copy == null ? null : copy.getReadView();
     }
 
     public List<Integer> listCompleteShards() {
@@ -150,16 +150,16 @@ public final class ShardStore {
             var shardStatus = ShardStatus.newBuilder()
                     .setShard(copy.getShard())
                     .setError(copy.getMemoryGuard().getError());
-            ShardSnapshot snapshot = copy.getSnapshot();
-            if (snapshot != null) {
+            ShardReadView readView = copy.getReadView();
+            if (readView != null) {
                 shardStatus
-                        .setVersion(snapshot.version())
-                        .setRowCount(snapshot.rowCount())
+                        .setVersion(readView.version())
+                        .setRowCount(readView.rowCount())
                         .setDormantRowCount(
-                                snapshot.table() == null ? 0 : snapshot.table().getDormantRowCount())
-                        .setRestoreIncomplete(snapshot.hasIncompleteRestore())
-                        .addAllEventCounts(snapshot.eventCounts())
-                        .setLagMs(TimeUnit.NANOSECONDS.toMillis(context.getNanos() - snapshot.publishedNanos()));
+                                readView.table() == null ? 0 : readView.table().getDormantRowCount())
+                        .setRestoreIncomplete(readView.hasIncompleteRestore())
+                        .addAllEventCounts(readView.eventCounts())
+                        .setLagMs(TimeUnit.NANOSECONDS.toMillis(context.getNanos() - readView.publishedNanos()));
             }
             completeStatus.accept(copy.getShard(), shardStatus);
             if (copy.getShard() == stateFactory.denseShard()) {
@@ -208,12 +208,12 @@ public final class ShardStore {
 
     /** Returns the row count of the largest complete copy. */
     long findMaxRowCount() {
-        return streamSnapshots().mapToLong(ShardSnapshot::rowCount).max().orElse(0);
+        return streamSnapshots().mapToLong(ShardReadView::rowCount).max().orElse(0);
     }
 
     private long findMaxShardBytes(ToLongFunction<ShardTable> getSizeBytes) {
         long sizeBytes = streamSnapshots()
-                .map(ShardSnapshot::table)
+                .map(ShardReadView::table)
                 .filter(Objects::nonNull)
                 .mapToLong(getSizeBytes)
                 .max()
@@ -230,18 +230,18 @@ public final class ShardStore {
 
     private long countDormantRows() {
         return streamSnapshots()
-                .map(ShardSnapshot::table)
+                .map(ShardReadView::table)
                 .filter(Objects::nonNull)
                 .mapToLong(ShardTable::getDormantRowCount)
                 .sum();
     }
 
     private long countRows() {
-        return streamSnapshots().mapToLong(ShardSnapshot::rowCount).sum();
+        return streamSnapshots().mapToLong(ShardReadView::rowCount).sum();
     }
 
-    private Stream<ShardSnapshot> streamSnapshots() {
-        return streamCopies().map(ShardCopy::getSnapshot).filter(Objects::nonNull);
+    private Stream<ShardReadView> streamSnapshots() {
+        return streamCopies().map(ShardCopy::getReadView).filter(Objects::nonNull);
     }
 
     private Stream<ShardCopy> streamCopies() {

@@ -22,11 +22,11 @@ import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.runtime.NodeContext;
-import dev.tuvalu.model.TableKeys;
+import dev.tuvalu.model.row.TableKeys;
 import dev.tuvalu.table.RangeReader;
-import dev.tuvalu.table.RowLimit;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.TableSettings;
+import dev.tuvalu.table.eviction.RowLimit;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -54,17 +54,17 @@ public final class SnapshotSource {
     public static CompletableFuture<SnapshotPart> readPart(
             NodeContext context, Placement placement, ShardStore store, SnapshotPartRequest request) {
         Token token = Token.parse(request.getMinToken(), "min_token");
-        Predicate<ShardSnapshot> reflectsToken = snapshot -> token.isCoveredBy(snapshot.watermarks());
+        Predicate<ShardReadView> reflectsToken = readView -> token.isCoveredBy(readView.watermarks());
         return store.runOnCopy(
                 request.getShard(),
                 (copy, result) -> copy.getLoop()
                         .onComplete(
-                                copy.awaitSnapshot(reflectsToken, TOKEN_TIMEOUT),
+                                copy.awaitReadView(reflectsToken, TOKEN_TIMEOUT),
                                 _ -> {
                                     try {
                                         // The copy may have been discarded since it reflected the token.
-                                        ShardSnapshot snapshot = copy.getSnapshot();
-                                        if (snapshot == null || !reflectsToken.test(snapshot)) {
+                                        ShardReadView readView = copy.getReadView();
+                                        if (readView == null || !reflectsToken.test(readView)) {
                                             throw new TuvaluException(
                                                     ErrorCode.UNAVAILABLE,
                                                     "The copy of shard %d on %s does not reflect min_token yet"

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.DeletionRecord;
 import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.shard.proto.Step;
-import dev.tuvalu.table.SegmentDigest;
 import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.codec.SegmentDigest;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
-import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.testkit.Simulator;
 import org.junit.jupiter.api.Test;
 
@@ -25,10 +25,10 @@ class ShardCopyTest {
     @Test
     void isCompleteOnlyWithEverySegment() {
         assertThat(transferSegment(0)).isTrue();
-        assertThat(receiver.getSnapshot()).isNull();
+        assertThat(receiver.getReadView()).isNull();
 
         assertThat(transferSegment(1)).isTrue();
-        assertThat(receiver.getSnapshot().version()).isEqualTo(10);
+        assertThat(receiver.getReadView().version()).isEqualTo(10);
     }
 
     @Test
@@ -38,10 +38,10 @@ class ShardCopyTest {
         transferSegment(1);
 
         addSteps(receiver, 11);
-        assertThat(receiver.getSnapshot()).isNull();
+        assertThat(receiver.getReadView()).isNull();
 
         addSteps(receiver, 12);
-        assertThat(receiver.getSnapshot().version()).isEqualTo(12);
+        assertThat(receiver.getReadView().version()).isEqualTo(12);
     }
 
     @Test
@@ -52,7 +52,7 @@ class ShardCopyTest {
         addSteps(receiver, 50);
 
         assertThat(transfer.importChunk(chunk)).isTrue();
-        assertThat(receiver.getSnapshot().version()).isEqualTo(50);
+        assertThat(receiver.getReadView().version()).isEqualTo(50);
     }
 
     @Test
@@ -61,7 +61,7 @@ class ShardCopyTest {
 
         assertThat(transferSegment(0)).isFalse();
         assertThat(transferSegment(1)).isFalse();
-        assertThat(receiver.getSnapshot()).isNull();
+        assertThat(receiver.getReadView()).isNull();
     }
 
     @Test

@@ -2,8 +2,8 @@ package dev.tuvalu.simulation;
 
 import com.typesafe.config.Config;
 import dev.tuvalu.core.runtime.EventLoop;
-import dev.tuvalu.table.TableMemory;
 import dev.tuvalu.table.dormant.DormantDisk;
+import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.SimulatedRowFiles;
 import java.io.IOException;

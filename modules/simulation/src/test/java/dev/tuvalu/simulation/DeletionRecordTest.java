@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.dataset.snapshot.ModelRestorer;
-import dev.tuvalu.dataset.snapshot.SnapshotFiles;
 import dev.tuvalu.simulation.history.RowKey;
+import dev.tuvalu.snapshot.ModelRestorer;
+import dev.tuvalu.snapshot.SnapshotFiles;
 import dev.tuvalu.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;

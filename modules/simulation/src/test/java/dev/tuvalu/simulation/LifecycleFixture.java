@@ -2,12 +2,12 @@ package dev.tuvalu.simulation;
 
 import com.google.common.base.Throwables;
 import dev.tuvalu.core.proto.Role;
-import dev.tuvalu.dataset.snapshot.ClusterModel;
-import dev.tuvalu.dataset.snapshot.ModelRestorer;
-import dev.tuvalu.dataset.snapshot.Snapshot;
-import dev.tuvalu.dataset.snapshot.SnapshotWriter;
 import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.simulation.history.RowValue;
+import dev.tuvalu.snapshot.ClusterModel;
+import dev.tuvalu.snapshot.ModelRestorer;
+import dev.tuvalu.snapshot.Snapshot;
+import dev.tuvalu.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.core.proto.Role;
-import dev.tuvalu.core.request.RequestValidator;
+import dev.tuvalu.request.RequestValidator;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -8,7 +8,7 @@ import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.Role;
-import dev.tuvalu.dataset.snapshot.ModelRestorer;
+import dev.tuvalu.snapshot.ModelRestorer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

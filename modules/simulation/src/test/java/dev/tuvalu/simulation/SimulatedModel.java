@@ -15,7 +15,7 @@ import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.Role;
-import dev.tuvalu.dataset.snapshot.ClusterModel;
+import dev.tuvalu.snapshot.ClusterModel;
 import java.io.Closeable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;

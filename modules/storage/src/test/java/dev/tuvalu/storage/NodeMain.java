@@ -2,7 +2,7 @@ package dev.tuvalu.storage;
 
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
-import dev.tuvalu.log.Orphans;
+import dev.tuvalu.log.OrphanLedgerDetector;
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,7 +26,7 @@ final class NodeMain {
             StorageServer server = StorageServer.start(
                     config,
                     config.hasPath(ROLLOVER_KEY) ? config.getDuration(ROLLOVER_KEY) : Duration.ofMinutes(5),
-                    Orphans::selectOrphans);
+                    OrphanLedgerDetector::selectOrphans);
             Runtime.getRuntime().addShutdownHook(new Thread(server::close));
             readiness = server.getReadiness();
         }

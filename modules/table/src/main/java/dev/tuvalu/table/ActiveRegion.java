@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * <p>Invariant: a key that the table lacks at some version has had one value, or has been absent, since its segment's
  * {@linkplain #getChangeVersion change version}. One thread writes, before it publishes the version.
  */
-final class ActiveRegion {
+public final class ActiveRegion {
     private final int rowLimit;
     private final long positionLimit;
     private final AtomicLongArray changeVersions;
@@ -21,16 +21,16 @@ final class ActiveRegion {
         this.changeVersions = new AtomicLongArray(segmentCount);
     }
 
-    int getRowLimit() {
+    public int getRowLimit() {
         return rowLimit;
     }
 
-    boolean containsPosition(int position) {
+    public boolean containsPosition(int position) {
         return position < positionLimit;
     }
 
     /** Records that a row outside the region has changed, or that a row has left the region. */
-    void recordChange(long positionOrHash, long version) {
+    public void recordChange(long positionOrHash, long version) {
         changeVersions.setRelease(selectSegment(positionOrHash), version);
         // A reader that misses a row which the caller moves next must see this version.
         VarHandle.storeStoreFence();

@@ -8,6 +8,8 @@ import dev.tuvalu.core.data.RowValuesBuilder;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.table.dormant.DormantTier;
 import dev.tuvalu.table.dormant.StoredRows;
+import dev.tuvalu.table.memory.RowFormat;
+import dev.tuvalu.table.memory.RowStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

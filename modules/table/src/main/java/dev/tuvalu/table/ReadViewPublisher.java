@@ -1,6 +1,7 @@
 package dev.tuvalu.table;
 
 import com.google.common.math.IntMath;
+import dev.tuvalu.table.memory.RowFormat;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the undo log can hold the whole step in progress. Otherwise readers would restart until a descheduled
  * writer finished it.
  */
-final class ReadViewPublisher {
+public final class ReadViewPublisher {
     /** The table at {@code version} is its current memory with the changes from {@code startSequence} on undone. */
-    record ReadView(long version, UndoLog undoLog, long startSequence) {}
+    public record ReadView(long version, UndoLog undoLog, long startSequence) {}
 
     private static final int MAX_REQUESTED_CAPACITY = 1 << 18;
 

@@ -3,7 +3,7 @@ package dev.tuvalu.table;
 import java.util.Arrays;
 
 /** The version of each segment of a table. While all are equal, a step costs no time per segment. Not thread-safe. */
-final class SegmentVersions {
+public final class SegmentVersions {
     /** Valid only while {@link #isUniform} is false. */
     private final long[] versions;
 
@@ -28,7 +28,7 @@ final class SegmentVersions {
     }
 
     /** Returns the version of a segment, of a position's segment or of a key hash's. */
-    long getVersion(long positionOrHash) {
+    public long getVersion(long positionOrHash) {
         return isUniform() ? minVersion : versions[(int) positionOrHash & (versions.length - 1)];
     }
 

@@ -8,8 +8,16 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.proto.DormantChanges;
+import dev.tuvalu.table.codec.FrameFormat;
+import dev.tuvalu.table.codec.SegmentDigest;
+import dev.tuvalu.table.codec.SegmentImage;
 import dev.tuvalu.table.dormant.DormantTier;
 import dev.tuvalu.table.dormant.FileLayout;
+import dev.tuvalu.table.memory.RowFormat;
+import dev.tuvalu.table.memory.RowStore;
+import dev.tuvalu.table.memory.Segment;
+import dev.tuvalu.table.memory.TableMemory;
+import dev.tuvalu.table.step.StepApplier;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -289,12 +297,12 @@ public final class ShardTable implements AutoCloseable {
         }
     }
 
-    RowStore getStore() {
+    public RowStore getStore() {
         return store;
     }
 
     /** Returns the version to read, or null unless the table is readable. Safe on any thread. */
-    ReadViewPublisher.@Nullable ReadView getReadView() {
+    public ReadViewPublisher.@Nullable ReadView getReadView() {
         return getReadView(Long.MAX_VALUE);
     }
 

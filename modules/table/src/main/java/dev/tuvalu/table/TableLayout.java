@@ -3,13 +3,17 @@ package dev.tuvalu.table;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.tuvalu.table.dormant.RowShape;
+import dev.tuvalu.table.memory.RowFormat;
+import dev.tuvalu.table.memory.RowPages;
+import dev.tuvalu.table.memory.Segment;
+import dev.tuvalu.table.memory.SegmentIndex;
 
 /**
  * The shape of a table. Copies of a shard may differ only in {@code hasOptimizerState}, which is true on trainers and
  * adds the optimizer state, the event count and the update time to each row.
  */
 public record TableLayout(int dimension, int featureCount, int segmentCount, boolean hasOptimizerState) {
-    static final int MAX_DIMENSION = 1024;
+    public static final int MAX_DIMENSION = 1024;
     private static final int MAX_FEATURE_COUNT = 127;
     private static final int MAX_SEGMENT_COUNT = 1 << SegmentIndex.SEGMENT_HASH_BITS;
 
@@ -17,7 +21,7 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
      * A segment's row count is Poisson-distributed, and the segment keeps the pages of its highest count, which is about
      * this many standard deviations above the mean after a thousand replacements of every row.
      */
-    static final double PEAK_DEVIATIONS = 4;
+    public static final double PEAK_DEVIATIONS = 4;
 
     public TableLayout {
         checkArgument(
@@ -55,7 +59,7 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
 
     /** Returns the most rows that every segment can have within {@code maxBytes} in total, and at least one run. */
     public int computeSegmentCapacity(long maxBytes) {
-        int low = RowPages.ROWS_PER_RUN;
+        int low = RowPages.ROWS_PER_PAGE;
         // The margin keeps the largest segment, and not only the typical one, within its addressable rows.
         int high = Segment.getMaxRowCount(segmentCount) / 32 * 31;
         while (low < high) {
@@ -79,18 +83,18 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
     }
 
     /** Is not in {@link RowFormat}, because that needs the vector module, which a coordinator's JVM lacks. */
-    static int computeRowBytes(int dimension, boolean hasOptimizerState) {
+    public static int computeRowBytes(int dimension, boolean hasOptimizerState) {
         int fieldBytes = RowFormat.WEIGHTS_OFFSET + (dimension + 1) * Short.BYTES + Byte.BYTES;
         return Math.ceilDiv(fieldBytes, Integer.BYTES) * Integer.BYTES
                 + (hasOptimizerState ? RowFormat.OPTIMIZER_BYTES : 0);
     }
 
     /** Returns the memory of the whole runs that {@code rowCount} rows of one segment take. */
-    static long computeRunBytes(int rowCount, int rowBytes) {
-        return (long) RowPages.countRuns(rowCount) * RowPages.ROWS_PER_RUN * rowBytes;
+    public static long computeRunBytes(int rowCount, int rowBytes) {
+        return (long) RowPages.countRuns(rowCount) * RowPages.ROWS_PER_PAGE * rowBytes;
     }
 
-    long computeSegmentBytes(int rowCount) {
+    public long computeSegmentBytes(int rowCount) {
         return computeRunBytes(rowCount, getRowBytes())
                 + SegmentIndex.computeSizeBytes(Segment.computeIndexCapacity(rowCount));
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.typesafe.config.Config;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.table.codec.UpdateEncoding;
 
 /** The {@code table} configuration section. A limit of 0 means unlimited. */
 public record TableSettings(int segmentCount, long maxRows, long maxMemoryBytes, UpdateEncoding updateEncoding) {

@@ -1,6 +1,7 @@
 package dev.tuvalu.table;
 
 import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.table.memory.RowFormat;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -11,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>Entries are addressed by a sequence number that never wraps. A reader's copy of the entries from some sequence on
  * is valid only if {@link #retainsEntries} is true afterwards.
  */
-final class UndoLog {
+public final class UndoLog {
     /** An end sequence at which no entry is retained. */
     private static final long INVALIDATED = Long.MAX_VALUE;
 
@@ -51,14 +52,14 @@ final class UndoLog {
     }
 
     /** Records the current value of a key, whose {@code row} is {@link RowFormat#ABSENT_ROW} before an insertion. */
-    void appendEntry(int feature, long id, long row) {
+    public void appendEntry(int feature, long id, long row) {
         long sequence = reserveEntries(1);
         writeEntry((int) sequence & mask, feature, id, row);
         publishEntries(sequence + 1);
     }
 
     /** Records the current values of the first {@code count} of {@code rows}, which are resident. */
-    void appendEntries(long[] rows, int count) {
+    public void appendEntries(long[] rows, int count) {
         long sequence = reserveEntries(count);
         for (int index = 0; index < count; index++) {
             long row = rows[index];
@@ -68,7 +69,7 @@ final class UndoLog {
     }
 
     /** Must precede the entries of rows that are inserted or removed, which changes the index. */
-    void recordKeyChange() {
+    public void recordKeyChange() {
         keyChangeSequence.setRelease(endSequence.getPlain());
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.table.TestShard.Step;
+import dev.tuvalu.table.codec.UpdateEncoding;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;

@@ -2,6 +2,9 @@ package dev.tuvalu.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tuvalu.table.memory.SegmentIndex;
+import dev.tuvalu.table.memory.TableAllocator;
+import dev.tuvalu.table.memory.TableMemory;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.table.codec.FrameFormat;
+import dev.tuvalu.table.codec.SegmentDigest;
+import dev.tuvalu.table.codec.UpdateEncoding;
+import dev.tuvalu.table.step.EncodedStep;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;

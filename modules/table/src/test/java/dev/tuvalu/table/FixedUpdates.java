@@ -1,14 +1,15 @@
 package dev.tuvalu.table;
 
 import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.table.step.SyntheticUpdates;
 import java.util.Collection;
 import java.util.function.IntToDoubleFunction;
 
 /** Adds the same fixed-point units to each row, counts one event, and counts the updates in the optimizer state. */
-class FixedUpdates extends SyntheticUpdates {
+public class FixedUpdates extends SyntheticUpdates {
     private final IntToDoubleFunction unitsByWeight;
 
-    FixedUpdates(Collection<Key> keys, IntToDoubleFunction unitsByWeight) {
+    public FixedUpdates(Collection<Key> keys, IntToDoubleFunction unitsByWeight) {
         super(0);
         this.unitsByWeight = unitsByWeight;
         keys.forEach(key -> getKeys().add(key.feature(), key.id()));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.table.codec.UpdateEncoding;
+import dev.tuvalu.table.step.EncodedStep;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

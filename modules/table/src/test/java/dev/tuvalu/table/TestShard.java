@@ -5,6 +5,11 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.table.codec.SegmentDigest;
+import dev.tuvalu.table.codec.UpdateEncoding;
+import dev.tuvalu.table.memory.TableMemory;
+import dev.tuvalu.table.step.EncodedStep;
+import dev.tuvalu.table.step.StepEncoder;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -15,31 +20,31 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** One shard's owner and one replica, with a manual shard clock. Feature 0 has a short TTL and feature 1 a long one. */
-final class TestShard implements AutoCloseable {
-    static final long SHORT_TTL_MILLIS = 20_000;
+public final class TestShard implements AutoCloseable {
+    public static final long SHORT_TTL_MILLIS = 20_000;
     static final long LONG_TTL_MILLIS = 1_000_000;
 
-    record Step(long version, long clockMillis, EncodedStep columns) {
-        void applyTo(ShardTable table) {
+    public record Step(long version, long clockMillis, EncodedStep columns) {
+        public void applyTo(ShardTable table) {
             ByteString optimizer = table.getLayout().hasOptimizerState() ? columns.optimizer() : ByteString.EMPTY;
             table.applyStep(version, clockMillis, columns.rows(), optimizer);
         }
     }
 
-    final TableMemory memory = new TableMemory();
-    final Schema schema;
-    final TableSettings settings;
-    final ShardTable replica;
-    ShardTable owner;
-    long clockMillis;
+    public final TableMemory memory = new TableMemory();
+    public final Schema schema;
+    public final TableSettings settings;
+    public final ShardTable replica;
+    public ShardTable owner;
+    public long clockMillis;
     private final SplittableRandom random = new SplittableRandom(1);
     private StepEncoder encoder;
 
-    TestShard(UpdateEncoding encoding) {
+    public TestShard(UpdateEncoding encoding) {
         this(16, new TableSettings(4, 0, 0, encoding));
     }
 
-    TestShard(int dimension, TableSettings settings) {
+    public TestShard(int dimension, TableSettings settings) {
         this.schema = new Schema(
                 ImmutableList.of(createFeature("clip", 0, SHORT_TTL_MILLIS), createFeature("user", 1, LONG_TTL_MILLIS)),
                 ImmutableList.of(),
@@ -53,20 +58,20 @@ final class TestShard implements AutoCloseable {
         encoder = new StepEncoder(schema, settings);
     }
 
-    static List<Key> createKeys(int feature, long startId, long endId) {
+    public static List<Key> createKeys(int feature, long startId, long endId) {
         return LongStream.range(startId, endId)
                 .mapToObj(id -> new Key(feature, id))
                 .toList();
     }
 
-    static RowBatch readRows(ShardTable table, Collection<Key> keys) {
+    public static RowBatch readRows(ShardTable table, Collection<Key> keys) {
         var rows = new RowBatch(table.getLayout().dimension());
         rows.reserveRows(keys.size());
         new RowReader().readRows(new ShardTable[] {table}, Key.createBatch(keys), rows, new long[1], true);
         return rows;
     }
 
-    static short[] getWeights(RowBatch rows, int index) {
+    public static short[] getWeights(RowBatch rows, int index) {
         return Arrays.copyOfRange(rows.getWeights(), index * rows.getRowLength(), (index + 1) * rows.getRowLength());
     }
 
@@ -76,29 +81,29 @@ final class TestShard implements AutoCloseable {
                 .toList();
     }
 
-    static List<Long> digestRows(ShardTable table) {
+    public static List<Long> digestRows(ShardTable table) {
         return digestTable(table).stream().map(SegmentDigest::rowDigest).toList();
     }
 
-    StepEncoder getEncoder() {
+    public StepEncoder getEncoder() {
         return encoder;
     }
 
-    Step encodeStep(Collection<Key> keys, IntToDoubleFunction unitsByWeight) {
+    public Step encodeStep(Collection<Key> keys, IntToDoubleFunction unitsByWeight) {
         return new Step(
                 owner.getMinVersion() + 1,
                 clockMillis,
                 encoder.encodeStep(owner, new FixedUpdates(keys, unitsByWeight), clockMillis, random));
     }
 
-    Step commitStep(Collection<Key> keys, IntToDoubleFunction unitsByWeight) {
+    public Step commitStep(Collection<Key> keys, IntToDoubleFunction unitsByWeight) {
         Step step = encodeStep(keys, unitsByWeight);
         step.applyTo(owner);
         step.applyTo(replica);
         return step;
     }
 
-    Step commitStep(Collection<Key> keys) {
+    public Step commitStep(Collection<Key> keys) {
         return commitStep(keys, _ -> 3);
     }
 

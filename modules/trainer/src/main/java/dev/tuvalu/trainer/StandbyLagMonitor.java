@@ -1,7 +1,7 @@
 package dev.tuvalu.trainer;
 
 import dev.tuvalu.core.runtime.EventLoop;
-import dev.tuvalu.shard.ShardSnapshot;
+import dev.tuvalu.shard.ShardReadView;
 import dev.tuvalu.shard.ShardStore;
 import java.time.Duration;
 import java.util.HashMap;
@@ -35,7 +35,7 @@ final class StandbyLagMonitor {
     }
 
     private boolean isBehind(int shard, long version) {
-        ShardSnapshot snapshot = store.findSnapshot(shard);
-        return snapshot != null && snapshot.version() < version;
+        ShardReadView readView = store.findReadView(shard);
+        return readView != null && readView.version() < version;
     }
 }

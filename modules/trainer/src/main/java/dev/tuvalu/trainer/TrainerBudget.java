@@ -2,9 +2,9 @@ package dev.tuvalu.trainer;
 
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.model.DenseGradient;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.SkipRuns;
+import dev.tuvalu.model.dense.DenseGradient;
 
 /**
  * Divides a trainer's heap among its workers and owners, so that no schema, backlog or placement exhausts it. The

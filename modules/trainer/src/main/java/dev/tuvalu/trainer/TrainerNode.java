@@ -20,9 +20,9 @@ import dev.tuvalu.shard.ShardDiskSizes;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.read.FreshnessProof;
 import dev.tuvalu.shard.read.ShardReader;
-import dev.tuvalu.shard.replication.SegmentDonor;
+import dev.tuvalu.shard.replication.SegmentServer;
 import dev.tuvalu.shard.replication.StepServer;
-import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.trainer.owner.DeltaLogServer;
 import dev.tuvalu.trainer.owner.Ownership;
 import dev.tuvalu.trainer.owner.TrainerShard;
@@ -80,7 +80,7 @@ public final class TrainerNode {
     public void start() {
         reader.start();
         StepServer.registerAcceptor(node.transport(), store::findCopy);
-        SegmentDonor.registerHandler(node, store);
+        SegmentServer.registerHandler(node, store);
         registerQualityGauge("tuvalu.model.auc", "AUC", Quality::auc);
         registerQualityGauge("tuvalu.model.log.loss", "Log loss", Quality::logLoss);
         registerQualityGauge("tuvalu.model.mean.prediction", "Mean prediction", Quality::meanPrediction);

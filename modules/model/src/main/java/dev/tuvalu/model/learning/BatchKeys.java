@@ -3,7 +3,7 @@ package dev.tuvalu.model.learning;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.model.RowIndexes;
+import dev.tuvalu.model.row.RowIndexes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

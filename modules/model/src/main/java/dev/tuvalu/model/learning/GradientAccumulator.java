@@ -6,9 +6,9 @@ import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.RowUpdates;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.RowGradients;
-import dev.tuvalu.model.RowOptimizer;
 import dev.tuvalu.model.SkipRuns;
+import dev.tuvalu.model.row.RowGradients;
+import dev.tuvalu.model.row.RowOptimizer;
 import java.util.BitSet;
 
 /** The shard owner's side of training: sums the pushes of one step per row, and runs the optimizer once per row. */

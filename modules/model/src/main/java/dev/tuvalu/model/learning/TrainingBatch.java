@@ -6,18 +6,18 @@ import dev.tuvalu.core.data.EventLabels;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.model.BackwardPass;
-import dev.tuvalu.model.DenseGradient;
-import dev.tuvalu.model.DenseNetwork;
-import dev.tuvalu.model.ForwardPass;
-import dev.tuvalu.model.InitialBiases;
-import dev.tuvalu.model.InputBlock;
-import dev.tuvalu.model.InputGradients;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.RowGradients;
-import dev.tuvalu.model.RowIndexes;
-import dev.tuvalu.model.RowOptimizer;
 import dev.tuvalu.model.SkipRecorder;
+import dev.tuvalu.model.dense.BackwardPass;
+import dev.tuvalu.model.dense.DenseGradient;
+import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.dense.ForwardPass;
+import dev.tuvalu.model.dense.InitialBiases;
+import dev.tuvalu.model.dense.InputBlock;
+import dev.tuvalu.model.dense.InputGradients;
+import dev.tuvalu.model.row.RowGradients;
+import dev.tuvalu.model.row.RowIndexes;
+import dev.tuvalu.model.row.RowOptimizer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -175,7 +175,7 @@ public final class TrainingBatch {
                 getShardStart(shard + 1));
     }
 
-    /** Returns an input of {@link dev.tuvalu.model.DenseOptimizer}; it is empty when the batch has no events. */
+    /** Returns an input of {@link dev.tuvalu.model.dense.DenseOptimizer}; it is empty when the batch has no events. */
     public ByteString encodeDenseGradient() {
         return denseGradient.encode();
     }

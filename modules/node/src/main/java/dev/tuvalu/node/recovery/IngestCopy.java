@@ -5,7 +5,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.storage.EventEntryCodec;
-import dev.tuvalu.ingest.FingerprintEditor;
+import dev.tuvalu.ingest.deduplication.FingerprintEditor;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.ingest.proto.ReadStateRequest;
 import dev.tuvalu.ingest.proto.ReadStateResponse;

@@ -11,7 +11,7 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.shard.ShardMethods;
-import dev.tuvalu.shard.ShardSnapshot;
+import dev.tuvalu.shard.ShardReadView;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.proto.GetShardHeadsRequest;
 import java.time.Duration;
@@ -102,9 +102,9 @@ final class FreshnessMonitor {
     }
 
     private void checkShard(int shard) {
-        ShardSnapshot snapshot = store.findSnapshot(shard);
-        if (snapshot != null) {
-            proofs.get(shard).checkSnapshot(snapshot, loop.getNanos());
+        ShardReadView readView = store.findReadView(shard);
+        if (readView != null) {
+            proofs.get(shard).checkReadView(readView, loop.getNanos());
         }
     }
 

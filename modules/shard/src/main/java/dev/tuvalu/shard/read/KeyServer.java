@@ -9,7 +9,7 @@ import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.shard.ShardCopy;
-import dev.tuvalu.shard.ShardSnapshot;
+import dev.tuvalu.shard.ShardReadView;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.proto.ReadKeysRequest;
 import dev.tuvalu.shard.proto.ReadKeysResponse;
@@ -45,8 +45,8 @@ final class KeyServer {
         Map<Integer, Long> awaitedVersions = new TreeMap<>();
         for (int index = 0; index < keys.getSize(); index++) {
             int shard = keys.getShard(index, shardCount);
-            ShardSnapshot snapshot = store.findSnapshot(shard);
-            if (snapshot != null && snapshot.version() < request.getMinVersions(index)) {
+            ShardReadView readView = store.findReadView(shard);
+            if (readView != null && readView.version() < request.getMinVersions(index)) {
                 awaitedVersions.merge(shard, request.getMinVersions(index), Math::max);
             }
         }
@@ -64,7 +64,7 @@ final class KeyServer {
         ShardCopy copy = store.findCopy(shard);
         return copy == null
                 ? completedFuture(false)
-                : copy.awaitSnapshot(snapshot -> snapshot.version() >= version, LocalRowReader.MAX_VERSION_WAIT);
+                : copy.awaitReadView(readView -> readView.version() >= version, LocalRowReader.MAX_VERSION_WAIT);
     }
 
     private final class Call {
@@ -106,8 +106,8 @@ final class KeyServer {
         }
 
         private boolean readKey(int index) {
-            ShardSnapshot snapshot = store.findSnapshot(keys.getShard(index, shardCount));
-            ShardTable table = snapshot == null ? null : snapshot.table();
+            ShardReadView readView = store.findReadView(keys.getShard(index, shardCount));
+            ShardTable table = readView == null ? null : readView.table();
             if (table == null || !table.coversRows(ShardTable.ALL_ROWS)) {
                 return false;
             }

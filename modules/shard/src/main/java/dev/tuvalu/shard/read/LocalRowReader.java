@@ -7,7 +7,7 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.shard.ShardCopy;
-import dev.tuvalu.shard.ShardSnapshot;
+import dev.tuvalu.shard.ShardReadView;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.table.RowReader;
 import dev.tuvalu.table.ShardTable;
@@ -112,19 +112,19 @@ public final class LocalRowReader {
         boolean hasTables = false;
         for (int shard = pending.nextSetBit(0); shard >= 0; shard = pending.nextSetBit(shard + 1)) {
             FreshnessProof proof = proofs.apply(shard);
-            ShardSnapshot snapshot = store.findSnapshot(shard);
-            if (snapshot == null
-                    || snapshot.version() < Math.max(proof.version(), read.getMinVersion(shard))
+            ShardReadView readView = store.findReadView(shard);
+            if (readView == null
+                    || readView.version() < Math.max(proof.version(), read.getMinVersion(shard))
                     || (!allowLag && isLagging(proof, nowNanos))) {
                 continue;
             }
             long ageNanos = nowNanos - proof.ageProvedNanos();
-            boolean reflectsToken = read.getOptions().minToken().isCoveredBy(snapshot.watermarks());
-            if (snapshot.table() == null) {
-                read.setNetwork(snapshot.network(), snapshot.encodedNetwork());
-                read.resolveShard(shard, snapshot.version(), ageNanos, reflectsToken);
+            boolean reflectsToken = read.getOptions().minToken().isCoveredBy(readView.watermarks());
+            if (readView.table() == null) {
+                read.setNetwork(readView.network(), readView.encodedNetwork());
+                read.resolveShard(shard, readView.version(), ageNanos, reflectsToken);
             } else {
-                scratch.tables[shard] = snapshot.table();
+                scratch.tables[shard] = readView.table();
                 scratch.ageNanos[shard] = ageNanos;
                 scratch.reflectsToken[shard] = reflectsToken;
                 hasTables = true;
@@ -135,7 +135,7 @@ public final class LocalRowReader {
 
     /** Returns whether the node has a complete copy of the shard that is not used because of its lag. */
     public boolean hasLaggingCopy(int shard) {
-        return store.findSnapshot(shard) != null && isLagging(proofs.apply(shard), context.getNanos());
+        return store.findReadView(shard) != null && isLagging(proofs.apply(shard), context.getNanos());
     }
 
     ShardStore getStore() {
@@ -254,24 +254,24 @@ public final class LocalRowReader {
         BitSet pending = read.getPendingShards();
         for (int shard = pending.nextSetBit(0); shard >= 0; shard = pending.nextSetBit(shard + 1)) {
             ShardCopy copy = store.findCopy(shard);
-            ShardSnapshot snapshot = copy == null ? null : copy.getSnapshot();
-            if (copy == null || snapshot == null) {
+            ShardReadView readView = copy == null ? null : copy.getReadView();
+            if (copy == null || readView == null) {
                 continue;
             }
             long minVersion = read.getMinVersion(shard);
-            boolean reflectsToken = token.isCoveredBy(snapshot.watermarks());
-            boolean hasMinVersion = snapshot.version() >= minVersion;
+            boolean reflectsToken = token.isCoveredBy(readView.watermarks());
+            boolean hasMinVersion = readView.version() >= minVersion;
             boolean isEligible = (allowLag && hasMinVersion) || !isLagging(proofs.apply(shard), nowNanos);
             if ((reflectsToken && hasMinVersion) || !isEligible) {
                 continue;
             }
             Duration tokenWait = read.getRemainingWait(read.getOptions().maxWait(), nowNanos);
             if (!reflectsToken && tokenWait.isPositive()) {
-                return copy.awaitSnapshot(next -> token.isCoveredBy(next.watermarks()), tokenWait);
+                return copy.awaitReadView(next -> token.isCoveredBy(next.watermarks()), tokenWait);
             }
             Duration versionWait = read.getRemainingWait(MAX_VERSION_WAIT, nowNanos);
             if (!hasMinVersion && versionWait.isPositive()) {
-                return copy.awaitSnapshot(next -> next.version() >= minVersion, versionWait);
+                return copy.awaitReadView(next -> next.version() >= minVersion, versionWait);
             }
         }
         return null;

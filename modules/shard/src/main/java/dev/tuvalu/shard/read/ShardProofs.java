@@ -1,7 +1,7 @@
 package dev.tuvalu.shard.read;
 
 import dev.tuvalu.api.Token;
-import dev.tuvalu.shard.ShardSnapshot;
+import dev.tuvalu.shard.ShardReadView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -22,7 +22,7 @@ final class ShardProofs {
     /** A starting node uses no head for this long unless it has a barrier, so a healthy copy never has an unknown age. */
     private static final Duration BARRIER_GRACE = Duration.ofSeconds(10);
 
-    private record Target(long requestedNanos, Predicate<ShardSnapshot> condition) {}
+    private record Target(long requestedNanos, Predicate<ShardReadView> condition) {}
 
     private final List<Target> barriers = new ArrayList<>();
     private final List<Target> heads = new ArrayList<>();
@@ -41,22 +41,22 @@ final class ShardProofs {
     }
 
     void addBarrier(Token barrier, long requestedNanos) {
-        addTarget(barriers, new Target(requestedNanos, snapshot -> barrier.isCoveredBy(snapshot.watermarks())));
+        addTarget(barriers, new Target(requestedNanos, readView -> barrier.isCoveredBy(readView.watermarks())));
     }
 
     void addHead(long head, long requestedNanos) {
-        addTarget(heads, new Target(requestedNanos, snapshot -> snapshot.version() >= head));
+        addTarget(heads, new Target(requestedNanos, readView -> readView.version() >= head));
     }
 
     /** Takes the proofs that {@code snapshot} has reached. */
-    void checkSnapshot(ShardSnapshot snapshot, long nowNanos) {
-        long ageProvedNanos = removeReached(barriers, snapshot, proof.ageProvedNanos());
+    void checkReadView(ShardReadView readView, long nowNanos) {
+        long ageProvedNanos = removeReached(barriers, readView, proof.ageProvedNanos());
         if (ageProvedNanos - startNanos < 0 && nowNanos - startNanos < BARRIER_GRACE.toNanos()) {
             return;
         }
-        long lagProvedNanos = removeReached(heads, snapshot, selectLater(proof.lagProvedNanos(), ageProvedNanos));
+        long lagProvedNanos = removeReached(heads, readView, selectLater(proof.lagProvedNanos(), ageProvedNanos));
         if (ageProvedNanos != proof.ageProvedNanos() || lagProvedNanos != proof.lagProvedNanos()) {
-            proof = new FreshnessProof(Math.max(proof.version(), snapshot.version()), lagProvedNanos, ageProvedNanos);
+            proof = new FreshnessProof(Math.max(proof.version(), readView.version()), lagProvedNanos, ageProvedNanos);
         }
     }
 
@@ -70,11 +70,11 @@ final class ShardProofs {
         targets.add(target);
     }
 
-    private static long removeReached(List<Target> targets, ShardSnapshot snapshot, long provedNanos) {
+    private static long removeReached(List<Target> targets, ShardReadView readView, long provedNanos) {
         long latestNanos = provedNanos;
         for (Iterator<Target> iterator = targets.iterator(); iterator.hasNext(); ) {
             Target target = iterator.next();
-            if (target.condition().test(snapshot)) {
+            if (target.condition().test(readView)) {
                 latestNanos = selectLater(latestNanos, target.requestedNanos());
                 iterator.remove();
             }

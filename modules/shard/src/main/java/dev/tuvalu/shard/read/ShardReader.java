@@ -90,7 +90,7 @@ public final class ShardReader implements RowService {
 
     /** Returns whether the node has a complete copy of the shard that has been proved fresh at some time. */
     public boolean hasProvedCopy(int shard) {
-        return store.findSnapshot(shard) != null && getProof(shard).version() > 0;
+        return store.findReadView(shard) != null && getProof(shard).version() > 0;
     }
 
     /** Returns whether the node has a complete copy of the shard that is not used because of its lag. */

@@ -6,7 +6,7 @@ import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.runtime.Transport;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardMethods;
-import dev.tuvalu.shard.ShardSnapshot;
+import dev.tuvalu.shard.ShardReadView;
 import dev.tuvalu.shard.StepPublisher;
 import dev.tuvalu.shard.proto.AwaitVersionRequest;
 import dev.tuvalu.shard.proto.AwaitVersionResponse;
@@ -43,11 +43,11 @@ public final class StepServer {
         if (copy == null) {
             return CompletableFuture.completedFuture(AwaitVersionResponse.getDefaultInstance());
         }
-        return copy.awaitSnapshot(snapshot -> snapshot.version() >= request.getMinVersion(), Timing.MIN_STREAM_TIMEOUT)
+        return copy.awaitReadView(readView -> readView.version() >= request.getMinVersion(), Timing.MIN_STREAM_TIMEOUT)
                 .thenApply(_ -> {
-                    ShardSnapshot snapshot = copy.getSnapshot();
+                    ShardReadView readView = copy.getReadView();
                     return AwaitVersionResponse.newBuilder()
-                            .setVersion(snapshot == null ? 0 : snapshot.version())
+                            .setVersion(readView == null ? 0 : readView.version())
                             .addAllRelayPath(copy.getPublisher().getRelayPath())
                             .build();
                 });

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Token;
-import dev.tuvalu.shard.ShardSnapshot;
+import dev.tuvalu.shard.ShardReadView;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +16,7 @@ class ShardProofsTest {
 
     @Test
     void copyWithoutAProofCountsAsBehind() {
-        proofs.checkSnapshot(createSnapshot(100, 100), SECOND_NANOS);
+        proofs.checkReadView(createReadView(100, 100), SECOND_NANOS);
 
         assertThat(proofs.getProof().lagProvedNanos())
                 .isLessThan(-Duration.ofDays(1).toNanos());
@@ -28,9 +28,9 @@ class ShardProofsTest {
     void barrierProvesAgeAndLagAsOfItsRequestOnceTheWatermarksReachIt() {
         proofs.addBarrier(Token.of(0, 7), SECOND_NANOS);
 
-        proofs.checkSnapshot(createSnapshot(3, 6), 41 * SECOND_NANOS);
+        proofs.checkReadView(createReadView(3, 6), 41 * SECOND_NANOS);
         assertThat(proofs.getProof().ageProvedNanos()).isNegative();
-        proofs.checkSnapshot(createSnapshot(4, 7), 42 * SECOND_NANOS);
+        proofs.checkReadView(createReadView(4, 7), 42 * SECOND_NANOS);
 
         assertThat(proofs.getProof()).isEqualTo(new FreshnessProof(4, SECOND_NANOS, SECOND_NANOS));
     }
@@ -39,9 +39,9 @@ class ShardProofsTest {
     void headProvesLagButNotAgeOnceAStartingNodeHasWaitedForABarrier() {
         proofs.addHead(5, SECOND_NANOS);
 
-        proofs.checkSnapshot(createSnapshot(5, 0), 10 * SECOND_NANOS - 1);
+        proofs.checkReadView(createReadView(5, 0), 10 * SECOND_NANOS - 1);
         assertThat(proofs.getProof().lagProvedNanos()).isNegative();
-        proofs.checkSnapshot(createSnapshot(5, 0), 10 * SECOND_NANOS);
+        proofs.checkReadView(createReadView(5, 0), 10 * SECOND_NANOS);
 
         assertThat(proofs.getProof().lagProvedNanos()).isEqualTo(SECOND_NANOS);
         assertThat(proofs.getProof().ageProvedNanos()).isNegative();
@@ -50,9 +50,9 @@ class ShardProofsTest {
     @Test
     void lateResponseToAnEarlierRequestDoesNotWeakenTheProof() {
         proofs.addHead(5, 2 * SECOND_NANOS);
-        proofs.checkSnapshot(createSnapshot(5, 0), 12 * SECOND_NANOS);
+        proofs.checkReadView(createReadView(5, 0), 12 * SECOND_NANOS);
         proofs.addHead(4, SECOND_NANOS);
-        proofs.checkSnapshot(createSnapshot(5, 0), 13 * SECOND_NANOS);
+        proofs.checkReadView(createReadView(5, 0), 13 * SECOND_NANOS);
 
         assertThat(proofs.getProof().lagProvedNanos()).isEqualTo(2 * SECOND_NANOS);
     }
@@ -64,13 +64,13 @@ class ShardProofsTest {
         }
 
         for (long offset = 1; offset <= 1000; offset++) {
-            proofs.checkSnapshot(createSnapshot(offset, offset), 1000 * SECOND_NANOS);
+            proofs.checkReadView(createReadView(offset, offset), 1000 * SECOND_NANOS);
             assertThat(proofs.getProof().ageProvedNanos()).isBetween(SECOND_NANOS, offset * SECOND_NANOS);
         }
         assertThat(proofs.getProof().ageProvedNanos()).isEqualTo(1000 * SECOND_NANOS);
     }
 
-    private static ShardSnapshot createSnapshot(long version, long watermark) {
-        return new ShardSnapshot(version, new long[] {watermark}, 0, 0, List.of(), null, null, ByteString.EMPTY, false);
+    private static ShardReadView createReadView(long version, long watermark) {
+        return new ShardReadView(version, new long[] {watermark}, 0, 0, List.of(), null, null, ByteString.EMPTY, false);
     }
 }

@@ -20,7 +20,7 @@ import dev.tuvalu.shard.proto.LagReport;
 import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.shard.proto.StepMessage;
-import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.testkit.CpuThrottle;
 import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.Simulator;

@@ -38,10 +38,10 @@ public final class FailoverZooKeeper extends ZooKeeperClient {
     private static final Duration RETRY_DEADLINE = Duration.ofSeconds(5);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
 
-    /** Below the delay with which a slow server joins a {@link SessionRace}. */
+    /** Below the delay with which a slow server joins a {@link ParallelSessionConnector}. */
     private static final Duration MOVE_TIMEOUT = Duration.ofMillis(800);
 
-    private final SessionRace race;
+    private final ParallelSessionConnector race;
 
     private final MetadataIdentity identity;
     private final ZooKeeperWatcherBase watchers;
@@ -72,7 +72,7 @@ public final class FailoverZooKeeper extends ZooKeeperClient {
         this.identity = new MetadataIdentity(settings.metadataRoot());
         Consumer<ZooKeeper> authenticator = ZooKeeperSecurity.createAuthenticator(settings);
         authenticator.accept(this);
-        this.race = new SessionRace(settings.zooKeeperServers(), identity, authenticator);
+        this.race = new ParallelSessionConnector(settings.zooKeeperServers(), identity, authenticator);
 
         this.watchers = watchers;
         watchers.addChildWatcher(event -> {

@@ -2,7 +2,7 @@ package dev.tuvalu.trainer.owner;
 
 import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.shard.ShardCopy;
-import dev.tuvalu.shard.ShardSnapshot;
+import dev.tuvalu.shard.ShardReadView;
 import dev.tuvalu.shard.replication.FollowRoute;
 import dev.tuvalu.shard.replication.ShardFollower;
 import dev.tuvalu.trainer.TrainerContext;
@@ -41,8 +41,8 @@ public final class TrainerShard {
 
     /** Thread-safe. */
     public boolean isRetained() {
-        ShardSnapshot snapshot = copy.getSnapshot();
-        return snapshot != null && snapshot.version() <= retainedVersion;
+        ShardReadView readView = copy.getReadView();
+        return readView != null && readView.version() <= retainedVersion;
     }
 
     public void updateAssignment(ShardAssignment assignment) {

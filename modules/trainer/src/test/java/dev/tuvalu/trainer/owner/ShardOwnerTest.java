@@ -16,7 +16,7 @@ import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardMethods;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.proto.ReadStepsRequest;
-import dev.tuvalu.table.TableMemory;
+import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.testkit.StoreConditions;
 import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.TrainerFixture;

@@ -1,0 +1,73 @@
+package dev.tuvalu.controller.membership;
+
+import dev.tuvalu.controller.proto.HeartbeatRequest;
+import dev.tuvalu.controller.proto.HeartbeatResponse;
+import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * Responds to heartbeats. Each response is held until the node's next heartbeat or this controller's next placement, so
+ * a placement reaches every node at once, also from a controller that has just taken over.
+ */
+public final class HeartbeatResponder {
+    public static final RpcMethod<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
+            new RpcMethod<>("Heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser(), TrafficClass.CONTROL);
+
+    private record HeldResponse(long nodeVersion, long receivedNanos, CompletableFuture<HeartbeatResponse> future) {}
+
+    private final LongSupplier clockNanos;
+    private final MembershipClient membership;
+    private final BooleanSupplier isActing;
+    private final BooleanSupplier isClusterBusy;
+    private final Map<String, HeldResponse> heldResponses = new LinkedHashMap<>();
+
+    public HeartbeatResponder(
+            LongSupplier clockNanos,
+            MembershipClient membership,
+            BooleanSupplier isActing,
+            BooleanSupplier isClusterBusy) {
+        this.clockNanos = clockNanos;
+        this.membership = membership;
+        this.isActing = isActing;
+        this.isClusterBusy = isClusterBusy;
+    }
+
+    public void respondToHeartbeat(
+            HeartbeatRequest request, long receivedNanos, CompletableFuture<HeartbeatResponse> future) {
+        HeldResponse previous = heldResponses.remove(request.getMember().getName());
+        if (previous != null) {
+            sendResponse(new HeldResponse(Long.MAX_VALUE, previous.receivedNanos(), previous.future()));
+        }
+        var response = new HeldResponse(request.getPlacementVersion(), receivedNanos, future);
+        if (request.getPlacementVersion() == membership.getPlan().getVersion()) {
+            heldResponses.put(request.getMember().getName(), response);
+        } else {
+            sendResponse(response);
+        }
+    }
+
+    public void sendHeldResponses() {
+        heldResponses.values().forEach(this::sendResponse);
+        heldResponses.clear();
+    }
+
+    private void sendResponse(HeldResponse held) {
+        long version = membership.getPlan().getVersion();
+        HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
+                .setClusterId(membership.getClusterId())
+                .setActing(isActing.getAsBoolean())
+                .setClusterBusy(isClusterBusy.getAsBoolean())
+                .setPlacementVersion(version)
+                .setReceivedNanos(held.receivedNanos())
+                .setHeldNanos(clockNanos.getAsLong() - held.receivedNanos());
+        if (version > held.nodeVersion()) {
+            response.setStoredPlan(membership.getStoredPlan());
+        }
+        held.future().complete(response.build());
+    }
+}

@@ -1,0 +1,2 @@
+/** Assigns partitions and shards to nodes, and encodes the plan. The planners are pure functions. */
+package dev.tuvalu.controller.placement;

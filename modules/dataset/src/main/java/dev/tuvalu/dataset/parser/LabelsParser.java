@@ -1,0 +1,68 @@
+package dev.tuvalu.dataset.parser;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import dev.tuvalu.dataset.reader.Columns;
+import dev.tuvalu.dataset.reader.RecordReader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses labels, and the text to which a writer converts the object {@link Columns#LABELS}. An
+ * {@link IllegalArgumentException} completes a sentence about the value.
+ */
+final class LabelsParser {
+    /** PostgreSQL writes t and f. */
+    private static final ImmutableMap<String, Boolean> BINARY_LABELS = ImmutableMap.of(
+            "0", false, "0.0", false, "false", false, "f", false, "1", true, "1.0", true, "true", true, "t", true);
+
+    /** Objects, structs and maps differ only in their punctuation: {'a': 1}, {a=1}, {a -> 1}, [('a', 1)], "a"=>"1". */
+    private static final Splitter TOKENS =
+            Splitter.onPattern("[-=]>|[\\[\\]{}()'\":=,;|]").trimResults().omitEmptyStrings();
+
+    private static final String REMEDY = "--column labels= ignores the column";
+
+    private LabelsParser() {}
+
+    /** Returns null if {@code text} is not a label. */
+    static @Nullable Boolean findLabel(String text) {
+        return BINARY_LABELS.get(Columns.normalizeName(text));
+    }
+
+    /** Returns each named objective's label by column, or the empty string for a null. */
+    static Map<Integer, String> parseObject(String text, Columns columns) {
+        Map<Integer, String> labels = new HashMap<>();
+        List<String> tokens = TOKENS.splitToList(text);
+        for (int index = 0; index < tokens.size(); index++) {
+            int column = columns.findLabelColumn(tokens.get(index));
+            if (column >= 0) {
+                String value = index + 1 < tokens.size() ? tokens.get(index + 1) : "";
+                boolean isNull = IdParser.NULL_MARKERS.contains(value);
+                checkArgument(
+                        (isNull || findLabel(value) != null) && !labels.containsKey(column),
+                        "does not give %s exactly one of 0, 1, false, true and null; %s",
+                        tokens.get(index),
+                        REMEDY);
+                labels.put(column, isNull ? "" : value);
+            }
+        }
+        return labels;
+    }
+
+    /** Refuses text that may hold labels without their objectives' names, such as [1, 0]. */
+    static void checkNoUnnamedLabels(String text) {
+        List<String> values = TOKENS.splitToStream(text)
+                .flatMap(Splitter.on(' ').omitEmptyStrings()::splitToStream)
+                .filter(token -> !IdParser.NULL_MARKERS.contains(token))
+                .toList();
+        checkArgument(
+                !text.contains(RecordReader.NESTED_VALUE)
+                        && (values.isEmpty() || values.stream().anyMatch(value -> findLabel(value) == null)),
+                "does not name the objectives of its labels; write a column per objective, or an object; %s",
+                REMEDY);
+    }
+}

@@ -1,0 +1,207 @@
+package dev.tuvalu.dataset.reader;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.joining;
+
+import dev.tuvalu.api.ErrorMessages;
+import dev.tuvalu.dataset.InvalidRowException;
+import dev.tuvalu.dataset.parser.IdParser;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The distinct columns that are read from every file. A column is referenced by its index here, not in a file. */
+public final class Columns {
+    /** The object or struct that can hold the objectives' columns. */
+    public static final String LABELS = "labels";
+
+    private static final int MAX_LISTED_NAMES = 30;
+
+    private final List<String> names = new ArrayList<>();
+    private final Map<String, String> requiredNamesByField = new LinkedHashMap<>();
+
+    /** Every file must have at least one of these, unless the list is empty. */
+    private final List<String> alternativeNames = new ArrayList<>();
+
+    /** By objective, in the schema's order. */
+    private final Map<String, Integer> labelColumns = new LinkedHashMap<>();
+
+    /** The columns whose values are in the names of the current file's directories. */
+    private Set<String> partitionNames = Set.of();
+
+    private int weightColumn = -1;
+
+    /** -1 unless {@link #LABELS} is read. */
+    private int labelsObjectColumn = -1;
+
+    /** Column and action names match in any letter case, and with spaces in place of underscores. */
+    public static String normalizeName(String name) {
+        return name.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
+    }
+
+    public static String formatNames(List<String> names) {
+        return names.stream()
+                .limit(MAX_LISTED_NAMES)
+                .map(ErrorMessages::quoteValue)
+                .collect(joining(", ", "[", names.size() > MAX_LISTED_NAMES ? ", ...]" : "]"));
+    }
+
+    /** Adds a column that every file must have, as the source of {@code field}, and returns its index. */
+    public int addRequiredColumn(String field, String name) {
+        requiredNamesByField.put(field, normalizeName(name));
+        return addOptionalColumn(name);
+    }
+
+    /** A column that {@code columnNames} names is always required. */
+    public int addColumn(String field, boolean optional, Map<String, String> columnNames) {
+        return optional && !columnNames.containsKey(field)
+                ? addOptionalColumn(field)
+                : addRequiredColumn(field, columnNames.getOrDefault(field, field));
+    }
+
+    /** Makes a required column unnecessary in a file that has another column of this group. */
+    public void addAlternative(int column) {
+        alternativeNames.add(names.get(column));
+    }
+
+    public int addOptionalColumn(String name) {
+        if (findColumn(name) < 0) {
+            names.add(normalizeName(name));
+        }
+        return findColumn(name);
+    }
+
+    public void addLabelColumn(String objective, int column) {
+        labelColumns.put(objective, column);
+    }
+
+    /** Returns the column of the objective that a field of {@link #LABELS} names, or -1. */
+    public int findLabelColumn(String fieldName) {
+        int column = labelColumns.getOrDefault(normalizeName(fieldName), findColumn(fieldName));
+        return labelColumns.containsValue(column) ? column : -1;
+    }
+
+    public void setLabelsObjectColumn(int column) {
+        labelsObjectColumn = column;
+    }
+
+    public int getLabelsObjectColumn() {
+        return labelsObjectColumn;
+    }
+
+    public Map<String, Integer> getLabelColumns() {
+        return labelColumns;
+    }
+
+    /** Lets the next file lack the columns of {@code partitions}, and returns their values by column. */
+    Map<Integer, String> startFile(Map<String, String> partitions) {
+        partitionNames = partitions.keySet();
+        return partitionNames.stream()
+                .filter(names::contains)
+                .collect(Collectors.toMap(names::indexOf, partitions::get));
+    }
+
+    /** Throws unless each key of {@code columnNames} is one of {@code fields}, and only {@code ignorableFields} have no name. */
+    public static void checkColumnNames(
+            Map<String, String> columnNames, List<String> fields, Set<String> ignorableFields) {
+        columnNames.forEach((field, name) -> {
+            checkArgument(
+                    fields.contains(field),
+                    "--column names %s; expected one of %s",
+                    ErrorMessages.quoteValue(field),
+                    fields);
+            checkArgument(
+                    ignorableFields.contains(field) || !name.isBlank(), "--column %s= lacks the column's name", field);
+        });
+    }
+
+    /** Converts an error whose message completes a sentence about the value of {@code column}. */
+    public InvalidRowException createRowError(RecordReader record, int column, IllegalArgumentException error) {
+        String value = record.getValue(column);
+        String problem = value == null || value.isBlank()
+                ? "the value is missing"
+                : (record.getElements(column) == null ? ErrorMessages.quoteValue(value.strip()) : "the list") + " "
+                        + error.getMessage();
+        if (value == null && !findMissingNames(record.getColumnNames()).isEmpty()) {
+            problem += "; the record " + describeMissingColumns(record.getColumnNames());
+        } else if (value != null && IdParser.NULL_MARKERS.contains(value)) {
+            problem += "; --null TEXT reads it as a missing value";
+        }
+        return new InvalidRowException(record.describeLocation(column) + " (" + getName(column) + "): " + problem);
+    }
+
+    public void setWeightColumn(int column) {
+        weightColumn = column;
+    }
+
+    /** Returns the text of a floating-point NaN. In pandas it is a missing value, but as a weight it is an error. */
+    String formatNan(int column) {
+        return column == weightColumn ? "NaN" : "";
+    }
+
+    int getCount() {
+        return names.size();
+    }
+
+    public String getName(int column) {
+        return names.get(column);
+    }
+
+    /** Returns the index of the named column, or -1 when it is not read. */
+    public int findColumn(String name) {
+        return names.indexOf(resolveName(name));
+    }
+
+    /** A flattened object has the column labels.NAME for the objective NAME. */
+    private String resolveName(String name) {
+        String normalizedName = normalizeName(name);
+        if (labelsObjectColumn < 0 || !normalizedName.startsWith(LABELS + ".") || names.contains(normalizedName)) {
+            return normalizedName;
+        }
+        Integer column = labelColumns.get(normalizedName.substring(LABELS.length() + 1));
+        return column == null ? normalizedName : names.get(column);
+    }
+
+    List<String> findMissingNames(List<String> header) {
+        List<String> normalizedHeader = Stream.concat(header.stream().map(this::resolveName), partitionNames.stream())
+                .toList();
+        return requiredNamesByField.values().stream()
+                .filter(name -> alternativeNames.contains(name)
+                        ? Collections.disjoint(alternativeNames, normalizedHeader)
+                        : !normalizedHeader.contains(name))
+                .toList();
+    }
+
+    /** Returns each column's position in {@code header}, or -1 for an absent optional column. */
+    int[] findPositions(List<String> header, String headerLocation) throws IOException {
+        if (!findMissingNames(header).isEmpty()) {
+            throw new IOException(headerLocation + " " + describeMissingColumns(header));
+        }
+        List<String> normalizedHeader = header.stream().map(this::resolveName).toList();
+        for (String name : names) {
+            if (normalizedHeader.indexOf(name) != normalizedHeader.lastIndexOf(name)) {
+                throw new IOException("%s has the column \"%s\" more than once".formatted(headerLocation, name));
+            }
+        }
+        return names.stream().mapToInt(normalizedHeader::indexOf).toArray();
+    }
+
+    /** Returns the predicate of a sentence about a header that lacks a required column. */
+    String describeMissingColumns(List<String> header) {
+        List<String> missingNames = findMissingNames(header);
+        String field = requiredNamesByField.entrySet().stream()
+                .filter(entry -> missingNames.contains(entry.getValue()))
+                .findFirst()
+                .orElseThrow()
+                .getKey();
+        return "lacks the columns %s; it has %s; select a column with --column %s=NAME"
+                .formatted(missingNames, formatNames(header), field);
+    }
+}

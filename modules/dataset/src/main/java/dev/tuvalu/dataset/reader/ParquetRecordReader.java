@@ -1,0 +1,260 @@
+package dev.tuvalu.dataset.reader;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Throwables;
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.row.PqMap;
+import dev.hardwood.row.StructAccessor;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.SchemaNode;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the selected columns of a Parquet file, and formats each value as the text that a CSV file would have. */
+final class ParquetRecordReader implements RecordReader {
+    /** Up to this magnitude, a float holds every integer. */
+    private static final float MAX_EXACT_FLOAT = (1 << 24) - 1;
+
+    /** A page header with a wrong size makes the library loop. */
+    static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Path path;
+    private final StallWatchdog watchdog;
+    private final Columns columns;
+    private final ParquetFileReader file;
+    private final List<String> columnNames;
+    /** Null for an absent optional column. */
+    private final @Nullable SchemaNode[] nodes;
+
+    /** The columns that are fields of the struct {@link Columns#LABELS}. */
+    private final BitSet nestedColumns = new BitSet();
+
+    /** The file's name for that struct, or the empty string if it has none. */
+    private String labelsStructName = "";
+
+    private final RowReader rows;
+    private final @Nullable String[] values;
+    private final Map<Integer, List<String>> elementsByColumn = new HashMap<>();
+    private long rowNumber;
+
+    private ParquetRecordReader(Path path, ParquetFileReader file, Columns columns, StallWatchdog watchdog)
+            throws IOException {
+        this.watchdog = watchdog;
+        this.path = path;
+        this.columns = columns;
+        this.file = file;
+        List<SchemaNode> rootNodes = file.getFileSchema().getRootNode().children();
+        List<SchemaNode> fileNodes = new ArrayList<>(rootNodes);
+        for (SchemaNode node : rootNodes) {
+            if (node instanceof SchemaNode.GroupNode group
+                    && group.isStruct()
+                    && isLabelsObject(columns.findColumn(group.name()))) {
+                labelsStructName = group.name();
+                group.children().stream()
+                        .filter(child -> columns.getLabelColumns().containsValue(columns.findColumn(child.name())))
+                        .forEach(fileNodes::add);
+            }
+        }
+        columnNames = fileNodes.stream().map(SchemaNode::name).toList();
+        int[] positions = columns.findPositions(columnNames, path + ": the schema");
+        nodes = new SchemaNode[positions.length];
+        values = new String[positions.length];
+        for (int column = 0; column < positions.length; column++) {
+            nodes[column] = positions[column] < 0 ? null : fileNodes.get(positions[column]);
+            nestedColumns.set(column, positions[column] >= rootNodes.size());
+        }
+        String[] usedNames = Arrays.stream(positions)
+                .filter(position -> position >= 0)
+                .mapToObj(position -> position < rootNodes.size() ? columnNames.get(position) : labelsStructName)
+                .distinct()
+                .toArray(String[]::new);
+        // The library misreads the page offset of a list in an empty row group, and has no filter for such groups.
+        file.getFileMetaData().rowGroups().removeIf(rowGroup -> rowGroup.numRows() == 0);
+        rows = watchdog.runCall(() ->
+                file.buildRowReader().projection(createProjection(usedNames)).build());
+    }
+
+    /**
+     * The library resolves a plain name at every depth, and one with a dot as a path from the root. So a trailing dot selects the top-level
+     * column, and no path selects one whose own name has a dot.
+     */
+    private static ColumnProjection createProjection(String[] names) {
+        return Arrays.stream(names).anyMatch(name -> name.contains("."))
+                ? ColumnProjection.all()
+                : ColumnProjection.columns(
+                        Arrays.stream(names).map(name -> name + ".").toArray(String[]::new));
+    }
+
+    static ParquetRecordReader openFile(Path path, Columns columns, Duration stallTimeout) throws IOException {
+        ParquetFileReader file;
+        try {
+            file = ParquetFileReader.open(InputFile.of(path));
+        } catch (IOException | RuntimeException error) {
+            throw createReadError(path, error);
+        }
+        var watchdog = new StallWatchdog(stallTimeout);
+        try {
+            return new ParquetRecordReader(path, file, columns, watchdog);
+        } catch (IOException | RuntimeException error) {
+            watchdog.close();
+            file.close();
+            Throwables.throwIfInstanceOf(error, IOException.class);
+            throw createReadError(path, error);
+        }
+    }
+
+    @Override
+    public boolean readRecord() throws IOException {
+        try {
+            if (!watchdog.runCall(rows::hasNext)) {
+                // Some damage to the metadata makes the library end early without an error.
+                long expectedRowCount = file.getFileMetaData().numRows();
+                checkState(rowNumber == expectedRowCount, "read %s rows; expected %s", rowNumber, expectedRowCount);
+                return false;
+            }
+            rows.next();
+            rowNumber++;
+            elementsByColumn.clear();
+            for (int column = 0; column < nodes.length; column++) {
+                SchemaNode node = nodes[column];
+                values[column] = node == null ? null : formatValue(node, column);
+                if (node instanceof SchemaNode.GroupNode group
+                        && !nestedColumns.get(column)
+                        && group.isList()
+                        && group.getListElement() instanceof SchemaNode.PrimitiveNode element
+                        && !rows.isNull(node.name())) {
+                    elementsByColumn.put(
+                            column,
+                            rows.getList(node.name()).values().stream()
+                                    .map(value -> value == null ? "" : formatPrimitive(element, value))
+                                    .toList());
+                }
+            }
+            return true;
+        } catch (RuntimeException error) {
+            throw createReadError(path, error);
+        }
+    }
+
+    @Override
+    public @Nullable String getValue(int column) {
+        return values[column];
+    }
+
+    @Override
+    public @Nullable List<String> getElements(int column) {
+        return elementsByColumn.get(column);
+    }
+
+    @Override
+    public String describeLocation(int column) {
+        return path + ": row " + rowNumber;
+    }
+
+    @Override
+    public List<String> getColumnNames() {
+        return columnNames;
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (file;
+                watchdog) {
+            rows.close();
+        }
+    }
+
+    private String formatValue(SchemaNode node, int column) {
+        StructAccessor parent = nestedColumns.get(column) ? rows.getStruct(labelsStructName) : rows;
+        if (parent == null || parent.isNull(node.name())) {
+            return "";
+        }
+        if (node instanceof SchemaNode.GroupNode group && isLabelsObject(column) && !group.isList()) {
+            // The fields of a struct are columns of their own.
+            return group.isStruct() ? "" : formatLabelsMap(group);
+        }
+        if (!(node instanceof SchemaNode.PrimitiveNode primitive)) {
+            return NESTED_VALUE;
+        }
+        if (primitive.type() == PhysicalType.INT96) {
+            return parent.getTimestamp(node.name()).toString();
+        }
+        Object value = parent.getValue(node.name());
+        return value instanceof Number number && Double.isNaN(number.doubleValue())
+                ? columns.formatNan(column)
+                : formatPrimitive(primitive, value);
+    }
+
+    private boolean isLabelsObject(int column) {
+        return column >= 0 && column == columns.getLabelsObjectColumn();
+    }
+
+    private String formatLabelsMap(SchemaNode.GroupNode group) {
+        if (!group.isMap()
+                || !(group.getMapKey() instanceof SchemaNode.PrimitiveNode keyNode)
+                || !(group.getMapValue() instanceof SchemaNode.PrimitiveNode valueNode)) {
+            return NESTED_VALUE;
+        }
+        var text = new StringJoiner(", ", "{", "}");
+        for (PqMap.Entry entry : rows.getMap(group.name()).getEntries()) {
+            String value = entry.isValueNull() ? "" : formatPrimitive(valueNode, entry.getValue());
+            if (!value.isEmpty()) {
+                text.add(formatPrimitive(keyNode, entry.getKey()) + "=" + value);
+            }
+        }
+        return text.toString();
+    }
+
+    private static String formatPrimitive(SchemaNode.PrimitiveNode primitive, Object decoded) {
+        boolean unsigned = primitive.logicalType() instanceof LogicalType.IntType type && !type.isSigned();
+        return switch (decoded) {
+            case Integer value when unsigned -> Integer.toUnsignedString(value);
+            case Long value when unsigned -> Long.toUnsignedString(value);
+            case Float value
+            when Float.isFinite(value) && Math.abs(value) > MAX_EXACT_FLOAT ->
+                // An exponent that replaces digits marks the number as rounded.
+                new BigDecimal(value).round(MathContext.DECIMAL32).toString();
+            case Float value -> formatDouble(value);
+            case Double value -> formatDouble(value);
+            case BigDecimal value -> value.stripTrailingZeros().toPlainString();
+            case byte[] value -> new String(value, UTF_8);
+            case Object value -> value.toString();
+        };
+    }
+
+    /** The decimal point marks the number as floating point. NaN is a missing value in pandas. */
+    private static String formatDouble(double value) {
+        if (!Double.isFinite(value)) {
+            return Double.isNaN(value) ? "" : Double.toString(value);
+        }
+        BigDecimal decimal = BigDecimal.valueOf(value);
+        return decimal.setScale(Math.max(1, decimal.scale())).toPlainString();
+    }
+
+    private static IOException createReadError(Path path, Exception error) {
+        Throwable cause = Throwables.getRootCause(error);
+        String problem = cause instanceof UnsupportedOperationException
+                ? "uses an unsupported feature; rewrite it with the codec snappy, zstd or gzip"
+                : "is damaged";
+        // The library's advice to add a dependency is for programmers.
+        String detail = String.valueOf(cause.getMessage()).replaceFirst(": required library not found.*", "");
+        return new IOException("%s: the Parquet file %s (%s)".formatted(path, problem, detail), error);
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tuvalu.dataset.sort;
+
+import dev.tuvalu.dataset.Event;
+import dev.tuvalu.dataset.EventSchema;
+import dev.tuvalu.dataset.InputOptions;
+import dev.tuvalu.dataset.Progress;
+import dev.tuvalu.dataset.TimestampUnit;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated events of a list of files, in time order. Events with equal timestamps, and events of an input without
+ * timestamps, are in input order. The files are read once; the events are held in temporary files until it is closed.
+ */
+public final class SortedEvents implements Closeable {
+    private final EventSchema schema;
+    private final EventSorter sorter;
+    private final Summary summary;
+
+    /**
+     * The properties of the whole input.
+     *
+     * @param timestampUnit null if the events have no timestamps
+     * @param notices what was omitted from the input or assumed about it, which the user must be shown
+     */
+    public record Summary(
+            long eventCount, long skippedCount, @Nullable TimestampUnit timestampUnit, List<String> notices) {}
+
+    @FunctionalInterface
+    public interface EventConsumer {
+        void acceptEvent(Event event) throws IOException;
+    }
+
+    private SortedEvents(EventSchema schema, EventSorter sorter, Summary summary) {
+        this.schema = schema;
+        this.sorter = sorter;
+        this.summary = summary;
+    }
+
+    /** Reads and validates {@code files}, the result of {@code InputFiles.listFiles}. */
+    public static SortedEvents loadFiles(List<Path> files, EventSchema schema, InputOptions options)
+            throws IOException {
+        var sorter = new EventSorter();
+        try {
+            return new SortedEvents(schema, sorter, new EventLoader(schema, options, sorter).loadFiles(files));
+        } catch (IOException | RuntimeException error) {
+            sorter.close();
+            throw error;
+        }
+    }
+
+    /** Returns a copy in {@link EventSorter#LEGACY_ORDER}, which the caller must close. */
+    public SortedEvents sortInLegacyOrder() throws IOException {
+        var legacySorter = new EventSorter(EventSorter.LEGACY_ORDER);
+        try {
+            forEachEvent("Sorting", legacySorter::addEvent);
+            legacySorter.finishInput();
+            return new SortedEvents(schema, legacySorter, summary);
+        } catch (IOException | RuntimeException error) {
+            legacySorter.close();
+            throw error;
+        }
+    }
+
+    public EventSchema getSchema() {
+        return schema;
+    }
+
+    public Summary getSummary() {
+        return summary;
+    }
+
+    /** Requires that the events have timestamps. */
+    public long getTimestampMillis(Event event) {
+        return Objects.requireNonNull(summary.timestampUnit())
+                .convertToMillis(event.getTimestamp().rounded());
+    }
+
+    /** Makes one pass. On a terminal, a progress bar labeled {@code taskName} follows it. */
+    public void forEachEvent(String taskName, EventConsumer consumer) throws IOException {
+        try (var progress = new Progress(taskName, summary.eventCount(), "", 1)) {
+            for (Iterator<Event> events = sorter.readEvents(); events.hasNext(); ) {
+                Event event = events.next();
+                // Whether an event without a timestamp is invalid was unknown when it entered the sorter.
+                if (event.hasTimestamp() || summary.timestampUnit() == null) {
+                    consumer.acceptEvent(event);
+                    progress.addCount(1);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        sorter.close();
+    }
+}

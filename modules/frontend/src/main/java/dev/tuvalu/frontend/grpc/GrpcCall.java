@@ -1,0 +1,108 @@
+package dev.tuvalu.frontend.grpc;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import dev.tuvalu.api.ErrorMessages;
+import dev.tuvalu.api.GrpcErrors;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.frontend.admission.Admission;
+import dev.tuvalu.frontend.admission.ConnectionGuard;
+import dev.tuvalu.frontend.operation.Operation;
+import dev.tuvalu.frontend.operation.OperationCall;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import java.io.IOException;
+
+/** Serves one call of an operation as a unary gRPC method. Its body is one length-prefixed message. */
+public final class GrpcCall<Q extends Message, R extends Message> extends OperationCall<Q, R> {
+    /** A uint8 that is 1 for a compressed message, and the message's big-endian uint32 length. */
+    private static final int PREFIX_BYTES = Byte.BYTES + Integer.BYTES;
+
+    /** An operation with the type, the parser and the size limit of its request. */
+    record Method<Q extends Message, R extends Message>(
+            Operation<Q, R> operation, Descriptor requestType, Parser<Q> parser, int maxMessageBytes) {
+        Method {
+            parser = DiscardUnknownFieldsParser.wrap(parser);
+        }
+    }
+
+    private final Method<Q, R> method;
+    private final ServerCall<Q, R> call;
+    private volatile long responseNanos;
+    private volatile boolean hasResponse;
+
+    GrpcCall(Method<Q, R> method, ServerCall<Q, R> call, Admission admission, ConnectionGuard connection) {
+        super(method.operation(), admission, connection);
+        this.method = method;
+        this.call = call;
+    }
+
+    static void closeWithError(ServerCall<?, ?> call, TuvaluException error) {
+        call.close(GrpcErrors.toStatus(error), GrpcErrors.createTrailers(error));
+    }
+
+    /** Returns whether the response was handed to the connection before {@code nanos}. */
+    boolean hasResponseBefore(long nanos) {
+        return hasResponse && responseNanos - nanos < 0;
+    }
+
+    @Override
+    public long validateLength(ByteString receivedBody) {
+        long messageBytes = Math.max(readMessageLength(receivedBody), receivedBody.size() - PREFIX_BYTES);
+        if (messageBytes > method.maxMessageBytes()) {
+            throw ErrorMessages.createRequestTooLarge(messageBytes, method.maxMessageBytes());
+        }
+        return PREFIX_BYTES + messageBytes;
+    }
+
+    @Override
+    public boolean isCompressed(ByteString completeBody) {
+        return !completeBody.isEmpty() && completeBody.byteAt(0) != 0;
+    }
+
+    /** gRPC has already refused every grpc-encoding but gzip and identity. */
+    @Override
+    public Q decodeRequest(ByteString completeBody) throws IOException {
+        if (completeBody.size() != PREFIX_BYTES + readMessageLength(completeBody)) {
+            throw ErrorMessages.createInvalidArgument(
+                    "request", "has %d bytes; expected exactly one complete message".formatted(completeBody.size()));
+        }
+        ByteString message = completeBody.substring(PREFIX_BYTES);
+        if (isCompressed(completeBody)) {
+            message = decompressBody(message, method.maxMessageBytes());
+        }
+        reserveBytes(ParsedSize.estimateBytes(message, method.requestType(), method.maxMessageBytes()));
+        return method.parser().parseFrom(message);
+    }
+
+    @Override
+    public boolean isJson() {
+        return false;
+    }
+
+    @Override
+    public void sendResponse(Q request, R response) {
+        responseNanos = System.nanoTime();
+        hasResponse = true;
+        call.sendHeaders(new Metadata());
+        call.sendMessage(response);
+        call.close(Status.OK, new Metadata());
+    }
+
+    @Override
+    public void sendError(TuvaluException error) {
+        closeWithError(call, error);
+    }
+
+    private static long readMessageLength(ByteString body) {
+        return body.size() < PREFIX_BYTES
+                ? 0
+                : Integer.toUnsignedLong(
+                        Ints.fromBytes(body.byteAt(1), body.byteAt(2), body.byteAt(3), body.byteAt(4)));
+    }
+}

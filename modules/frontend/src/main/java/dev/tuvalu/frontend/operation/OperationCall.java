@@ -1,0 +1,243 @@
+package dev.tuvalu.frontend.operation;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.ErrorMessages;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.frontend.admission.Admission;
+import dev.tuvalu.frontend.admission.ConnectionGuard;
+import dev.tuvalu.frontend.admission.Reservation;
+import dev.tuvalu.frontend.admission.UploadPool;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+
+/**
+ * One authenticated call of an operation, over either protocol.
+ *
+ * <ul>
+ *   <li>RECEIVING: a partial body is charged to the {@link UploadPool}.
+ *   <li>RUNNING, from the end of the body: the request, its rows and its response are charged to the operation's
+ *       budget, until both the service has responded and {@link #closeCall} has run.
+ *   <li>REFUSED, from a failure while RECEIVING: the rest of the body is discarded.
+ * </ul>
+ *
+ * The methods that the protocol calls run on the connection's I/O thread, and the abstract ones on any thread.
+ */
+public abstract class OperationCall<Q, R extends Message> implements UploadPool.Upload {
+    private static final int UPLOAD_OVERHEAD_BYTES = 4 << 10;
+    private static final int DECOMPRESSED_CHUNK_BYTES = 64 << 10;
+
+    private enum State {
+        RECEIVING,
+        RUNNING,
+        REFUSED
+    }
+
+    private final Operation<Q, R> operation;
+    private final Admission admission;
+    private final ConnectionGuard connection;
+    private final Reservation reservation;
+    private final long startNanos = System.nanoTime();
+    private final AtomicInteger holderCount = new AtomicInteger(1);
+    private State state = State.RECEIVING;
+    private ByteString body = ByteString.EMPTY;
+    private long uploadBytes;
+
+    public OperationCall(Operation<Q, R> operation, Admission admission, ConnectionGuard connection) {
+        this.operation = operation;
+        this.admission = admission;
+        this.connection = connection;
+        reservation = operation.createReservation();
+    }
+
+    /** Returns the length that the whole body declares, or less if that is unknown. Throws {@code TOO_LARGE}. */
+    public abstract long validateLength(ByteString receivedBody);
+
+    public abstract boolean isCompressed(ByteString completeBody);
+
+    public abstract Q decodeRequest(ByteString completeBody) throws IOException;
+
+    public abstract boolean isJson();
+
+    public abstract void sendResponse(Q request, R response);
+
+    public abstract void sendError(TuvaluException error);
+
+    /** Decompresses a gzip body and charges the result to the budget. Throws {@code TOO_LARGE} beyond {@code maxBytes}. */
+    public final ByteString decompressBody(ByteString compressed, int maxBytes) throws IOException {
+        // The JDK's GZIPInputStream recurses once per empty member, which overflows the stack.
+        try (InputStream input = GzipCompressorInputStream.builder()
+                .setInputStream(new BufferedInputStream(compressed.newInput()))
+                .setDecompressConcatenated(true)
+                .get()) {
+            ByteString result = ByteString.EMPTY;
+            byte[] chunk;
+            do {
+                chunk = input.readNBytes(DECOMPRESSED_CHUNK_BYTES);
+                result = result.concat(UnsafeByteOperations.unsafeWrap(chunk));
+                if (result.size() > maxBytes) {
+                    throw ErrorMessages.createTooLarge(
+                            "request", "exceeds the limit of %d bytes when decompressed".formatted(maxBytes));
+                }
+                reserveBytes(chunk.length);
+            } while (chunk.length == DECOMPRESSED_CHUNK_BYTES);
+            return result;
+        }
+    }
+
+    /** Charges memory that decoding needs to the budget. Throws {@code OVERLOADED}. */
+    public final void reserveBytes(long byteCount) {
+        reservation.addBytes(byteCount);
+    }
+
+    /** Copies a part of the body to the heap, because a retained slice would pin the whole read buffer. */
+    public final void appendBody(ByteBuf content, boolean isLast) {
+        if (state != State.RECEIVING) {
+            return;
+        }
+        try {
+            body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(content)));
+            long declaredBytes = validateLength(body);
+            if (isLast) {
+                startRequest();
+            } else {
+                reserveUpload(declaredBytes);
+            }
+        } catch (TuvaluException error) {
+            refuseUpload(error);
+        }
+    }
+
+    /** Called once, when the response has been written or the caller has gone. */
+    public final void closeCall() {
+        if (state == State.RECEIVING) {
+            endUpload(State.REFUSED);
+        }
+        reservation.markAbandoned();
+        releaseHolder();
+    }
+
+    /** Fails the call if its body is still incomplete. */
+    public final void refuseUpload(TuvaluException error) {
+        if (state == State.RECEIVING) {
+            endUpload(State.REFUSED);
+            failCall(error);
+        }
+    }
+
+    public final long getStartNanos() {
+        return startNanos;
+    }
+
+    @Override
+    public final boolean isStalled(long nowNanos) {
+        return connection.isStalled(nowNanos);
+    }
+
+    @Override
+    public final void evictUpload() {
+        connection
+                .getLoop()
+                .execute(() -> refuseUpload(new TuvaluException(
+                        ErrorCode.OVERLOADED,
+                        "The request body stalled while other requests needed its memory; send it again")));
+    }
+
+    /** A large body reserves its declared length, so that concurrent ones do not all fail halfway. */
+    private void reserveUpload(long declaredBytes) {
+        long sizeBytes =
+                UPLOAD_OVERHEAD_BYTES + (body.size() > Reservation.MAX_SMALL_BYTES ? declaredBytes : body.size());
+        if (sizeBytes > uploadBytes) {
+            if (uploadBytes == 0) {
+                connection.recordProgress();
+            }
+            uploadBytes = sizeBytes;
+            admission.uploads.resizeUpload(this, sizeBytes);
+        }
+    }
+
+    private void endUpload(State nextState) {
+        state = nextState;
+        body = ByteString.EMPTY;
+        if (uploadBytes > 0) {
+            admission.uploads.releaseUpload(this);
+        }
+    }
+
+    private void startRequest() {
+        if (operation.isSheddable()
+                && !admission.getThreadLoad(connection.getLoop()).tryAdmitRequest(connection, System.nanoTime())) {
+            throw admission.threadOverload;
+        }
+        ByteString completeBody = body;
+        reservation.addBytes(Math.max(Reservation.MIN_BYTES, completeBody.size()));
+        endUpload(State.RUNNING);
+        holderCount.incrementAndGet();
+        admission.bulkExecutor.executeBySize(
+                isCompressed(completeBody) ? Integer.MAX_VALUE : completeBody.size(),
+                () -> executeRequest(completeBody));
+    }
+
+    private void executeRequest(ByteString completeBody) {
+        try {
+            Q request = decodeRequest(completeBody);
+            if (connection.isStale()) {
+                throw new TuvaluException(
+                        ErrorCode.UNAVAILABLE, "The node was paused after it had read the request; send it again");
+            }
+            var _ = operation.executeRequest(request, reservation, isJson()).whenComplete((response, error) -> {
+                if (error == null) {
+                    admission.bulkExecutor.executeBySize(
+                            response.getSerializedSize(), () -> completeRequest(request, response));
+                } else {
+                    failRequest(error);
+                }
+            });
+        } catch (IOException error) {
+            failRequest(ErrorMessages.createInvalidArgument(
+                    "body", "cannot be decoded: " + Objects.requireNonNullElse(error.getMessage(), "it is truncated")));
+        } catch (RuntimeException error) {
+            failRequest(error);
+        }
+    }
+
+    private void completeRequest(Q request, R response) {
+        operation.recordSuccess(startNanos);
+        admission.refusals.recordCall();
+        try {
+            sendResponse(request, response);
+            releaseHolder();
+        } catch (RuntimeException error) {
+            failRequest(error);
+        }
+    }
+
+    /** A delayed refusal must not hold the budget that it reports as exhausted. */
+    private void failRequest(Throwable failure) {
+        reservation.releaseBytes();
+        failCall(failure);
+    }
+
+    private void failCall(Throwable failure) {
+        TuvaluException error = operation.recordFailure(failure);
+        if (error.getCode() == ErrorCode.OVERLOADED) {
+            Admission.paceRefusal(admission.refusals, connection.getLoop(), () -> sendError(error));
+        } else {
+            sendError(error);
+        }
+    }
+
+    private void releaseHolder() {
+        if (holderCount.decrementAndGet() == 0) {
+            reservation.releaseBytes();
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package dev.tuvalu.frontend.grpc;
+
+import static dev.tuvalu.frontend.grpc.ConnectionBacklog.WINDOW_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConnectionBacklogTest {
+    @ParameterizedTest
+    @CsvSource({"0, 1, 16", "40, 1, 40", "40, 2, 20", "10000, 1, 128"})
+    void holdsTheMessagesOfOneWindowWithinItsBounds(int messageCount, int windowCount, int expectedLimit) {
+        var backlog = new ConnectionBacklog(0);
+        for (int message = 0; message < messageCount; message++) {
+            backlog.addCall();
+            backlog.removeCall(true);
+        }
+
+        while (!backlog.isFull(windowCount * WINDOW_NANOS)) {
+            backlog.addCall();
+        }
+
+        assertThat(backlog.getSize()).isEqualTo(expectedLimit);
+    }
+}

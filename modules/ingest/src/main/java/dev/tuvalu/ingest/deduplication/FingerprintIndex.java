@@ -1,0 +1,141 @@
+package dev.tuvalu.ingest.deduplication;
+
+import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.ingest.proto.PartitionHeader;
+import dev.tuvalu.ingest.proto.PartitionHeader.SecondCount;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/**
+ * The committed batches of one partition that are within the retry horizon.
+ *
+ * <p>Age is measured on the partition's clock. A leader continues it from the value in the checkpoint, at the rate of
+ * its own monotonic clock, so it never runs faster than real time and no fingerprint expires early.
+ *
+ * <p>A batch in an entry of format version 1 has no fingerprint, so the set lists its routing hash. Routing hashes are
+ * looked up only until the last of those batches has expired.
+ */
+public final class FingerprintIndex {
+    private static final long NANOS_PER_MILLI = 1_000_000;
+    private static final long MILLIS_PER_SECOND = 1000;
+
+    private final FingerprintSet set = new FingerprintSet();
+    private final ArrayDeque<SecondCount.Builder> counts = new ArrayDeque<>();
+    private final TreeSet<Integer> uncertainSeconds;
+    private final EventLoop loop;
+    private final Supplier<Duration> retryHorizon;
+    private long clockOriginNanos;
+    private long size;
+    private int latestSecond;
+    private int lastRoutingHashSecond;
+    private int lostFingerprintsSecond;
+
+    /** Restores the clock and the counts; the caller loads the segments of {@link #getSet}. */
+    public FingerprintIndex(EventLoop loop, Supplier<Duration> retryHorizon, PartitionHeader header) {
+        this.loop = loop;
+        this.retryHorizon = retryHorizon;
+        this.clockOriginNanos = loop.getNanos() - header.getClockMillis() * NANOS_PER_MILLI;
+        this.lastRoutingHashSecond = header.getLastRoutingHashSecond();
+        this.lostFingerprintsSecond = header.getLostFingerprintsSecond();
+        this.uncertainSeconds = new TreeSet<>(header.getUncertainSecondsList());
+        for (SecondCount count : header.getCountsList()) {
+            counts.add(count.toBuilder());
+            size += count.getFingerprintCount();
+        }
+    }
+
+    /** Returns the positive number of the second that contains a time of the partition's clock. */
+    static int convertToSecond(long clockMillis) {
+        return Math.toIntExact(1 + clockMillis / MILLIS_PER_SECOND);
+    }
+
+    /** Returns the first time of the partition's clock after {@code second}. */
+    static long getEndMillis(int second) {
+        return second * MILLIS_PER_SECOND;
+    }
+
+    public FingerprintSet getSet() {
+        return set;
+    }
+
+    public long getSize() {
+        return size;
+    }
+
+    public boolean contains(StoredBatch batch) {
+        return set.contains(batch.getFingerprintHigh(), batch.getFingerprintLow())
+                || (!set.isExpired(lastRoutingHashSecond)
+                        && set.contains(batch.getRoutingHashHigh(), batch.getRoutingHashLow()));
+    }
+
+    /** Returns whether the batch was committed, but a loss of entries may have kept it from some shard. */
+    public boolean isUncertain(StoredBatch batch) {
+        return !uncertainSeconds.isEmpty()
+                && uncertainSeconds.contains(set.getSecond(batch.getFingerprintHigh(), batch.getFingerprintLow()));
+    }
+
+    /** Returns whether the set may lack a trained batch that is within the retry horizon. */
+    public boolean hasLostFingerprints() {
+        return !set.isExpired(lostFingerprintsSecond);
+    }
+
+    /** Adds the batches of one committed entry. Heartbeats have none, but keep expiry running. */
+    public void addBatches(List<StoredBatch> batches) {
+        // A standby's clock can be set back, and a fingerprint must not get a second that has expired.
+        latestSecond = Math.max(latestSecond, convertToSecond(getClockMillis()));
+        int second = latestSecond;
+        long horizonSeconds = Math.ceilDiv(retryHorizon.get().toMillis(), MILLIS_PER_SECOND);
+        expireBefore((int) Math.max(0, second - horizonSeconds));
+        if (batches.isEmpty()) {
+            return;
+        }
+        for (StoredBatch batch : batches) {
+            if (hasLostFingerprints()
+                    && batch.getSourceUpdate().getRemovedNamesList().contains(SourceNames.LOST_FINGERPRINTS_MARKER)) {
+                lostFingerprintsSecond = 0;
+            }
+            if (batch.hasFingerprintHigh()) {
+                set.add(batch.getFingerprintHigh(), batch.getFingerprintLow(), second);
+            } else {
+                set.add(batch.getRoutingHashHigh(), batch.getRoutingHashLow(), second);
+                lastRoutingHashSecond = second;
+            }
+        }
+        if (counts.isEmpty() || counts.getLast().getSecond() != second) {
+            counts.add(SecondCount.newBuilder().setSecond(second));
+        }
+        counts.getLast().setFingerprintCount(counts.getLast().getFingerprintCount() + batches.size());
+        size += batches.size();
+    }
+
+    void writeHeader(PartitionHeader.Builder header) {
+        header.setClockMillis(getClockMillis()).setLastRoutingHashSecond(lastRoutingHashSecond);
+        counts.forEach(header::addCounts);
+        header.addAllUncertainSeconds(uncertainSeconds)
+                .setLostFingerprintsSecond(hasLostFingerprints() ? lostFingerprintsSecond : 0);
+    }
+
+    /** Sets the clock back to {@code maxClockMillis} if it is later. */
+    public void limitClock(long maxClockMillis) {
+        clockOriginNanos += Math.max(0, getClockMillis() - maxClockMillis) * NANOS_PER_MILLI;
+    }
+
+    public long getClockMillis() {
+        return (loop.getNanos() - clockOriginNanos) / NANOS_PER_MILLI;
+    }
+
+    private void expireBefore(int second) {
+        set.expireBefore(second);
+        while (!uncertainSeconds.isEmpty() && uncertainSeconds.first() < second) {
+            uncertainSeconds.removeFirst();
+        }
+        while (!counts.isEmpty() && counts.getFirst().getSecond() < second) {
+            size -= counts.removeFirst().getFingerprintCount();
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package dev.tuvalu.ingest.partition;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.ingest.deduplication.FingerprintCheckpointCodec;
+import dev.tuvalu.ingest.deduplication.FingerprintIndex;
+import dev.tuvalu.ingest.proto.EntrySummary;
+import dev.tuvalu.ingest.proto.PartitionHeader;
+import dev.tuvalu.ingest.proto.ReadStateRequest;
+import dev.tuvalu.ingest.proto.ReadStateResponse;
+import dev.tuvalu.ingest.source.SourceOffsets;
+import dev.tuvalu.log.EntryWindow;
+import dev.tuvalu.log.Log;
+import java.util.List;
+
+/**
+ * What a node derives from the committed entries of a log. Recovery, live commits and standbys change it by the same code.
+ *
+ * @param window the latest entries; empty on a standby
+ * @param summaries the latest entries as standbys receive them
+ * @param lostFingerprintsOffset the first offset at which an entry can remove {@link SourceNames#LOST_FINGERPRINTS_MARKER}
+ */
+public record CommittedState(
+        FingerprintIndex fingerprints,
+        SourceOffsets sources,
+        PendingDeletions deletions,
+        Backlog backlog,
+        EntryWindow<ByteString> window,
+        EntryWindow<EntrySummary> summaries,
+        long lostFingerprintsOffset) {
+    /**
+     * A state that is further behind its log is never continued. It may include entries that the log has lost, which
+     * padding then follows.
+     */
+    static final int MAX_STANDBY_LAG_ENTRIES = Log.PADDING_ENTRY_COUNT / 10;
+
+    private static final long MAX_SUMMARY_BYTES = 4 << 20;
+
+    /** Restores the state at the header's offset, except for the segments of the fingerprint set. */
+    static CommittedState restoreHeader(
+            PartitionContext context, PartitionHeader header, EntryWindow<ByteString> window) {
+        var backlog = new Backlog(context.settings().maxPartitionBacklogBytes(), header);
+        window.reset(backlog.getEnd().getOffset());
+        var summaries = new EntryWindow<>(MAX_SUMMARY_BYTES, MAX_STANDBY_LAG_ENTRIES, EntrySummary::getSerializedSize);
+        summaries.reset(backlog.getEnd().getOffset());
+        return new CommittedState(
+                new FingerprintIndex(context.loop(), context.deadlines()::getFingerprintRetention, header),
+                new SourceOffsets(header),
+                new PendingDeletions(header),
+                backlog,
+                window,
+                summaries,
+                header.getLostFingerprintsOffset());
+    }
+
+    public long getEndOffset() {
+        return backlog.getEnd().getOffset();
+    }
+
+    void applyEntry(ByteString entry, List<StoredBatch> batches) {
+        window.add(entry);
+        EntrySummary summary = EntrySummary.newBuilder()
+                .setEntry(EventEntryCodec.encodeEntry(
+                        batches.stream().map(CommittedState::removePayload).toList()))
+                .setSizeBytes(batches.stream()
+                        .mapToLong(StoredBatch::getSerializedSize)
+                        .sum())
+                .build();
+        // The replay from a repair's checkpoint can include the removal of an earlier repair's marker.
+        applySummary(
+                summary,
+                getEndOffset() < lostFingerprintsOffset
+                        ? batches.stream()
+                                .map(CommittedState::omitMarkerRemoval)
+                                .toList()
+                        : batches);
+    }
+
+    void applySummary(EntrySummary summary, List<StoredBatch> batches) {
+        summaries.add(summary);
+        fingerprints.addBatches(batches.stream()
+                .filter(batch -> !SourceOffsets.hasSource(batch))
+                .toList());
+        sources.addBatches(batches);
+        deletions.addBatches(batches);
+        backlog.addEntry(summary.getSizeBytes());
+    }
+
+    ReadStateResponse readForStandby(ReadStateRequest request) {
+        var response = ReadStateResponse.newBuilder().setTrainedOffset(backlog.getTrainedOffset());
+        if (request.hasFromOffset() && request.getFromOffset() > getEndOffset()) {
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "The standby is ahead of this leader: fromOffset=%d, endOffset=%d"
+                            .formatted(request.getFromOffset(), getEndOffset()));
+        }
+        if (request.hasFromOffset() && request.getFromOffset() >= summaries.getStartOffset()) {
+            response.addAllEntries(summaries.readEntries(request.getFromOffset(), Integer.MAX_VALUE))
+                    .setChunk(FingerprintCheckpointCodec.encodeChunk(fingerprints.getSet(), request.getFirstSegment()));
+        } else {
+            response.setHeader(FingerprintCheckpointCodec.encodeHeader(this))
+                    .setChunk(FingerprintCheckpointCodec.encodeChunk(fingerprints.getSet(), 0));
+        }
+        return response.setClockMillis(fingerprints.getClockMillis()).build();
+    }
+
+    /** See {@code FingerprintEditor.READ_COPY}. */
+    ReadStateResponse readForRepair(int firstSegment) {
+        return ReadStateResponse.newBuilder()
+                .setHeader(FingerprintCheckpointCodec.encodeHeader(this))
+                .addAllEntries(
+                        firstSegment == 0
+                                ? summaries.readEntries(summaries.getStartOffset(), Integer.MAX_VALUE)
+                                : List.of())
+                .setChunk(FingerprintCheckpointCodec.encodeChunk(fingerprints.getSet(), firstSegment))
+                .build();
+    }
+
+    private static StoredBatch omitMarkerRemoval(StoredBatch batch) {
+        List<String> removedNames = batch.getSourceUpdate().getRemovedNamesList();
+        if (!removedNames.contains(SourceNames.LOST_FINGERPRINTS_MARKER)) {
+            return batch;
+        }
+        StoredBatch.Builder edited = batch.toBuilder();
+        edited.getSourceUpdateBuilder()
+                .clearRemovedNames()
+                .addAllRemovedNames(removedNames.stream()
+                        .filter(name -> !name.equals(SourceNames.LOST_FINGERPRINTS_MARKER))
+                        .toList());
+        return edited.build();
+    }
+
+    private static StoredBatch removePayload(StoredBatch batch) {
+        if (batch.hasAnnouncedDeletion()) {
+            return batch;
+        }
+        return batch.toBuilder()
+                .clearIds()
+                .clearIdCounts()
+                .clearLabels()
+                .clearOmittedLabels()
+                .clearWeights()
+                .clearOperation()
+                .build();
+    }
+}

@@ -1,0 +1,80 @@
+package dev.tuvalu.ingest.partition;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.ingest.BatchEncoder;
+import dev.tuvalu.ingest.deduplication.FingerprintIndex;
+import dev.tuvalu.ingest.proto.AppendBatchResponse;
+import dev.tuvalu.ingest.source.SourceOffsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Refuses the batches that a repaired partition could apply twice, or acknowledge without applying them. */
+public final class RepairGuard {
+    public static final String LOST_FINGERPRINTS_MESSAGE =
+            "Batches are refused for ingest.retry_horizon after \"tuvalu recover\", because fingerprints are lost and a retry"
+                    + " would take effect twice. Once no client retries a batch from before the loss, run: tuvalu sources --remove '"
+                    + SourceNames.LOST_FINGERPRINTS_MARKER + "'";
+
+    private RepairGuard() {}
+
+    static CompletableFuture<AppendBatchResponse> appendBatch(
+            PartitionLeader leader, long repairTimestamp, StoredBatch batch) {
+        if (isOrderingMarker(batch)) {
+            // A marker from before a repair is no duplicate: it may be lost, or cover the offset of a lost
+            // operation that its retry has logged again. A second marker changes no row.
+            return leader.appendBatch(batch.toBuilder()
+                    .setFingerprintLow(batch.getFingerprintLow() + repairTimestamp)
+                    .build());
+        }
+        FingerprintIndex fingerprints = leader.getState().fingerprints();
+        if (fingerprints.isUncertain(batch)) {
+            return refuseBatch(
+                    ErrorCode.DATA_LOSS,
+                    "batch_id: this batch was received before a loss of data that \"tuvalu recover\" has reported, and the"
+                            + " model may lack some or all of it. A new batch_id applies all of it again");
+        }
+        if (SourceOffsets.hasSource(batch)) {
+            if (mayRepeatLostSource(leader.getState().sources(), batch)) {
+                return refuseBatch(
+                        ErrorCode.DATA_LOSS,
+                        "source.name: has no offset, and \"tuvalu recover\" has removed offsets, so its records may be trained"
+                                + " already. Set its offset first, with UpdateSources or a batch without events");
+            }
+        } else if (fingerprints.hasLostFingerprints() && !fingerprints.contains(batch) && requiresFingerprint(batch)) {
+            return refuseBatch(ErrorCode.OVERLOADED, LOST_FINGERPRINTS_MESSAGE);
+        }
+        return leader.appendBatch(batch);
+    }
+
+    private static boolean isOrderingMarker(StoredBatch batch) {
+        return batch.getAfterOffsetsCount() > 0 && batch.getOperation().isEmpty();
+    }
+
+    /** A restore is exempt, because its operations have no effect once it has finished or is superseded. */
+    private static boolean requiresFingerprint(StoredBatch batch) {
+        return batch.getOperation().isEmpty()
+                ? !batch.getLabels().isEmpty()
+                : EventEntryCodec.decodeOperation(batch.getOperation()).getRestoreId() == 0;
+    }
+
+    private static boolean mayRepeatLostSource(SourceOffsets offsets, StoredBatch batch) {
+        if (batch.getLabels().isEmpty()
+                || batch.getSourceStartOffset() > 0
+                || offsets.getOffset(BatchEncoder.getFingerprint(batch)) > 0) {
+            return false;
+        }
+        List<String> names = offsets.listSources().getSourcesList().stream()
+                .map(Source::getName)
+                .toList();
+        return !names.contains(batch.getSourceName()) && names.stream().anyMatch(SourceNames::isLostOffsetsMarker);
+    }
+
+    private static CompletableFuture<AppendBatchResponse> refuseBatch(ErrorCode code, String message) {
+        return CompletableFuture.failedFuture(new TuvaluException(code, message));
+    }
+}

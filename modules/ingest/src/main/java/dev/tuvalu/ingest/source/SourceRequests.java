@@ -1,0 +1,83 @@
+package dev.tuvalu.ingest.source;
+
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.RoutingHash;
+import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.core.proto.StoredBatch;
+import java.util.Comparator;
+import java.util.List;
+
+/** Converts between the public calls on sources and those of single partitions. */
+public final class SourceRequests {
+    private SourceRequests() {}
+
+    public static SourceList mergeLists(List<SourceList> lists) {
+        List<Source> sources = lists.stream()
+                .flatMap(list -> list.getSourcesList().stream())
+                .filter(source -> !SourceNames.isHold(source.getName()))
+                .toList();
+        return SourceList.newBuilder()
+                .setExhaustive(lists.stream().allMatch(SourceList::getExhaustive))
+                .addAllSources(SourceNames.indexSources(sources).values().stream()
+                        .sorted(Comparator.comparing(Source::getName))
+                        .toList())
+                .build();
+    }
+
+    /** The partition of a placeholder is unknown, so every partition stores it. Each also stores every hold and marker of lost offsets, and applies every removal. */
+    public static StoredBatch encodeUpdate(UpdateSourcesRequest request, int partition, int partitionCount) {
+        var update = UpdateSourcesRequest.newBuilder()
+                .addAllSources(selectSources(request.getSourcesList(), partition, partitionCount))
+                .addAllRemovedNames(request.getRemovedNamesList())
+                .build();
+        Fingerprint fingerprint = Fingerprint.computeForSourceUpdate(request.getBatchId(), update);
+        StoredBatch batch = StoredBatch.newBuilder()
+                .setRoutingHashHigh(partition)
+                .setFingerprintHigh(fingerprint.high())
+                .setFingerprintLow(fingerprint.low())
+                .setSourceUpdate(update.toBuilder()
+                        .addAllExpectedSources(
+                                selectSources(request.getExpectedSourcesList(), partition, partitionCount)))
+                .build();
+        return addObservedOffset(batch, partition, request.getObservedToken());
+    }
+
+    /** Requires that {@code observedToken} is valid or empty. */
+    public static StoredBatch addObservedOffset(StoredBatch batch, int partition, String observedToken) {
+        return observedToken.isEmpty()
+                ? batch
+                : batch.toBuilder()
+                        .setObservedOffset(
+                                Token.parse(observedToken, "observed_token").getOffset(partition))
+                        .build();
+    }
+
+    /** Returns whether the batch only sets or removes holds, which must succeed whenever a source can advance. */
+    public static boolean isHoldUpdate(StoredBatch batch) {
+        UpdateSourcesRequest update = batch.getSourceUpdate();
+        return update.getSourcesCount() + update.getRemovedNamesCount() > 0
+                && update.getSourcesList().stream().map(Source::getName).allMatch(SourceNames::isHold)
+                && update.getRemovedNamesList().stream().allMatch(SourceNames::isHold);
+    }
+
+    private static List<Source> selectSources(List<Source> sources, int partition, int partitionCount) {
+        return sources.stream()
+                .filter(source -> SourceNames.isPlaceholder(source.getName())
+                        || SourceNames.isHold(source.getName())
+                        || SourceNames.isLostOffsetsMarker(source.getName())
+                        || computeRoutingHash(source).selectPartition(partitionCount) == partition)
+                .toList();
+    }
+
+    private static RoutingHash computeRoutingHash(Source source) {
+        return RoutingHash.compute(SendEventsRequest.newBuilder()
+                .setSource(SourceRange.newBuilder().setName(source.getName()))
+                .build());
+    }
+}

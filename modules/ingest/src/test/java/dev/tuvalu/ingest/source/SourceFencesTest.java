@@ -1,0 +1,66 @@
+package dev.tuvalu.ingest.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.SourceFence;
+import dev.tuvalu.ingest.BatchEncoder;
+import dev.tuvalu.ingest.TestBatches;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The fence with the end offset N has the IDs from N million on. */
+final class SourceFencesTest {
+    private static final long IDS_PER_OFFSET = 1_000_000;
+    private static final long UNRELATED_ID = -1;
+
+    private static final Schema SCHEMA = Schema.fromConfig(
+            ConfigFactory.parseString("cluster.partitions = 256").withFallback(ConfigFactory.load()));
+
+    /** It retains 32,768 IDs. */
+    private final SourceFences fences = new SourceFences(0, SCHEMA);
+
+    @ParameterizedTest
+    @CsvSource({"8, 4096", "4096, 1"})
+    void onlyTheOldestFenceBecomesGeneralAtALimit(int maxFenceCount, int idCount) {
+        LongStream.rangeClosed(1, maxFenceCount).forEach(endOffset -> addFence(endOffset, idCount));
+        assertThat(isFenced(0, UNRELATED_ID)).isFalse();
+
+        addFence(maxFenceCount + 1, idCount);
+
+        assertThat(isFenced(0, UNRELATED_ID)).isTrue();
+        assertThat(isFenced(1, UNRELATED_ID)).isFalse();
+        assertThat(isFenced(1, IDS_PER_OFFSET)).isFalse();
+        assertThat(isFenced(1, 2 * IDS_PER_OFFSET + idCount - 1)).isTrue();
+    }
+
+    @Test
+    void retainsOnlyTheLatestIdsAfterTheRetention() {
+        addFence(1, SourceFences.MIN_ID_COUNT);
+        addFence(2, SourceFences.MIN_ID_COUNT);
+        fences.dropOldFences(SourceFences.RETENTION.toNanos());
+        assertThat(isFenced(0, UNRELATED_ID)).isFalse();
+
+        fences.dropOldFences(SourceFences.RETENTION.toNanos() + 1);
+
+        assertThat(isFenced(0, UNRELATED_ID)).isTrue();
+        assertThat(isFenced(1, UNRELATED_ID)).isFalse();
+        assertThat(isFenced(1, 2 * IDS_PER_OFFSET)).isTrue();
+    }
+
+    private void addFence(long endOffset, int idCount) {
+        var fence = SourceFence.newBuilder();
+        LongStream.rangeClosed(1, idCount).forEach(index -> fence.addIds(endOffset * IDS_PER_OFFSET + idCount - index));
+        fences.addFence(fence.build(), CompletableFuture.completedFuture(endOffset), 0);
+    }
+
+    private boolean isFenced(long observedOffset, long id) {
+        return fences.isFenced(BatchEncoder.encodeBatch(SCHEMA, TestBatches.createBatch(id)).toBuilder()
+                .setObservedOffset(observedOffset)
+                .build());
+    }
+}

@@ -1,0 +1,59 @@
+package dev.tuvalu.ingest.source;
+
+import static dev.tuvalu.ingest.source.SourceOffsets.MAX_SOURCE_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.ingest.IngestCluster;
+import dev.tuvalu.ingest.IngestNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class SourceLimitTest {
+    private final IngestCluster cluster = new IngestCluster(1, 1, "cluster.partitions = 1");
+    private final IngestNode ingest = cluster.nodes.getFirst().ingest;
+
+    @Test
+    void updateCreatesNoSourceBeyondTheLimit() {
+        var filling = updateSources(0, MAX_SOURCE_COUNT);
+        var concurrent = updateSources(MAX_SOURCE_COUNT, MAX_SOURCE_COUNT + 1);
+
+        cluster.awaitToken(filling);
+        assertThat(cluster.awaitFailure(concurrent).getCode()).isEqualTo(ErrorCode.TOO_LARGE);
+        cluster.awaitToken(updateSources(0, 1));
+        cluster.awaitToken(updateSources(MAX_SOURCE_COUNT, MAX_SOURCE_COUNT + 1, "source-0"));
+        assertThat(cluster.awaitValue(ingest.listSources()).getSourcesCount()).isEqualTo(MAX_SOURCE_COUNT);
+    }
+
+    @Test
+    void holdDoesNotCountTowardTheLimit() {
+        cluster.awaitToken(updateSources(1, MAX_SOURCE_COUNT));
+        cluster.awaitToken(holdSources(1));
+        cluster.awaitToken(updateSources(0, 1));
+
+        cluster.awaitToken(holdSources(SourceHolds.MAX_HOLD_COUNT));
+        assertThat(cluster.awaitFailure(holdSources(SourceHolds.MAX_HOLD_COUNT + 1))
+                        .getCode())
+                .isEqualTo(ErrorCode.TOO_LARGE);
+    }
+
+    private CompletableFuture<TokenResponse> holdSources(int holdCount) {
+        var request = UpdateSourcesRequest.newBuilder().setBatchId("hold");
+        IntStream.range(0, holdCount)
+                .forEach(index -> request.addSourcesBuilder().setName(SourceNames.formatHold("id-" + index)));
+        return ingest.updateSources(request.build());
+    }
+
+    private CompletableFuture<TokenResponse> updateSources(int firstIndex, int endIndex, String... removedNames) {
+        var request = UpdateSourcesRequest.newBuilder().setBatchId("update").addAllRemovedNames(List.of(removedNames));
+        IntStream.range(firstIndex, endIndex)
+                .forEach(index ->
+                        request.addSourcesBuilder().setName("source-" + index).setOffset(1));
+        return ingest.updateSources(request.build());
+    }
+}

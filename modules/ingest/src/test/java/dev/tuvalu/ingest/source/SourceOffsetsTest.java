@@ -1,0 +1,433 @@
+package dev.tuvalu.ingest.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import com.google.protobuf.ByteString;
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.ErrorMessages;
+import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.RoutingHash;
+import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.runtime.LoopFutures;
+import dev.tuvalu.core.storage.EventEntryCodec;
+import dev.tuvalu.ingest.BatchEncoder;
+import dev.tuvalu.ingest.EventConsumer;
+import dev.tuvalu.ingest.IngestCluster;
+import dev.tuvalu.ingest.IngestCluster.Node;
+import dev.tuvalu.ingest.TestBatches;
+import dev.tuvalu.ingest.deduplication.FingerprintCheckpointCodec;
+import dev.tuvalu.ingest.proto.PartitionHeader;
+import dev.tuvalu.request.RequestValidator;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class SourceOffsetsTest {
+    private IngestCluster cluster;
+    private EventConsumer consumer;
+    private int batchCount;
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, 20);
+    }
+
+    @Test
+    void savesOnlyBatchesThatStartAtTheOffset() {
+        startCluster(1);
+        Node node = cluster.nodes.getLast();
+
+        assertThat(sendRange(node, "a", 0, 10)).isEqualTo(10);
+        assertThat(sendRange(node, "a", 0, 10)).isEqualTo(10);
+        assertThat(sendRange(node, "a", 0, 5)).isEqualTo(10);
+        assertThat(sendRange(node, "a", 9, 20)).isEqualTo(10);
+        assertThat(cluster.awaitFailure(node.ingest.sendEvents(createBatch("a", 15, 16))))
+                .hasMessageContaining("is 15, which leaves a gap; expected the source's offset 10");
+        assertThat(sendRange(node, "a", 10, 11)).isEqualTo(11);
+        assertThat(sendRange(node, "b", 0, 1)).isEqualTo(1);
+
+        assertThat(cluster.nodes.getFirst().getCount("tuvalu.ingest.events")).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "#hold/x",
+                "#fingerprints-lost",
+                "#offsets-lost-before/x",
+                "#offsets-unknown-before/1",
+                "#0123456789abcdef0123456789abcdef"
+            })
+    void refusesABatchWithAReservedSourceName(String name) {
+        Schema schema = Schema.fromConfig(ConfigFactory.load());
+        var validator = new RequestValidator(schema, schema.actionLabels()::keySet);
+        validator.validateEvents(createBatch("a" + name, 0, 1));
+
+        assertThatExceptionOfType(TuvaluException.class)
+                .isThrownBy(() -> validator.validateEvents(createBatch(name, 0, 1)))
+                .withMessageContainingAll("source.name", "reserved");
+    }
+
+    @Test
+    void reportsARepeatedRangeAsADuplicate() {
+        startCluster(1);
+        Node node = cluster.nodes.getLast();
+
+        assertThat(List.of(createBatch("a", 0, 10), createBatch("a", 0, 10)))
+                .map(batch -> cluster.awaitValue(node.ingest.sendEvents(batch)).getDuplicate())
+                .containsExactly(false, true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, a, false", "30000, a, false", "0, #hold/1, true", "30000, #hold/1, true"})
+    void listIsExhaustiveUntilASourceIsRemoved(int delayMillis, String removedName, boolean isExhaustive) {
+        startCluster(1);
+        Node node = cluster.nodes.getLast();
+        sendRange(node, "a", 0, 10);
+
+        cluster.awaitValue(node.ingest.updateSources(UpdateSourcesRequest.newBuilder()
+                .setBatchId("removal")
+                .addRemovedNames(removedName)
+                .build()));
+        cluster.runForMillis(delayMillis);
+        cluster.failOver(node);
+
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getExhaustive())
+                .isEqualTo(isExhaustive);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30_000})
+    void listsUpdatedOffsetsAfterFailoverFromLogOrCheckpoint(int delayMillis) {
+        startCluster(1);
+        Node node = cluster.nodes.getLast();
+        sendRange(node, "rewound", 0, 10);
+        sendRange(node, "removed", 0, 10);
+        SendEventsRequest.Builder batch = createBatch("kept", 0, 3).toBuilder();
+        batch.getSourceBuilder().setEpoch(0);
+        cluster.awaitValue(node.ingest.sendEvents(batch.build()));
+        Source rewound = createSource("rewound", 4).setEpoch(7).build();
+
+        cluster.awaitValue(node.ingest.updateSources(
+                createUpdate(rewound).addRemovedNames("removed").build()));
+        cluster.runForMillis(delayMillis);
+        cluster.failOver(node);
+
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .containsExactly(createSource("kept", 3).setEpoch(0).build(), rewound);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30_000})
+    void fencesABatchWithAnExcludedOffsetAfterFailoverFromLogOrCheckpoint(int delayMillis) {
+        startCluster(1);
+        Node node = cluster.nodes.getLast();
+        cluster.awaitValue(node.ingest.sendEvents(createExclusion("a", List.of(3L, 7L))));
+        cluster.runForMillis(delayMillis);
+        cluster.failOver(node);
+
+        assertThat(sendRange(node, "a", 0, 3)).isEqualTo(3);
+        SendEventsRequest.Builder batch = createBatch("a", 3, 7).toBuilder();
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())))
+                .isEqualTo(TokenResponse.newBuilder()
+                        .setFenced(true)
+                        .setExclusions(TokenResponse.Exclusions.newBuilder().addOffsets(3))
+                        .build());
+        batch.getSourceBuilder().addExcludedOffsets(3);
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())).getSourceOffset())
+                .isEqualTo(7);
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(createBatch("a", 7, 9)))
+                        .getExclusions()
+                        .getOffsetsList())
+                .containsExactly(7L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30_000})
+    void batchMustListEachChecksumOfAnOffsetAfterFailoverFromLogOrCheckpoint(int delayMillis) {
+        startCluster(1);
+        Node node = cluster.nodes.getLast();
+        for (int checksum : List.of(11, 12)) {
+            SendEventsRequest.Builder exclusion = createExclusion("a", List.of(0L, 1L)).toBuilder();
+            exclusion.getSourceBuilder().addAllExcludedChecksums(List.of(checksum, -checksum));
+            cluster.awaitValue(node.ingest.sendEvents(exclusion.build()));
+        }
+        cluster.runForMillis(delayMillis);
+        cluster.failOver(node);
+
+        SendEventsRequest.Builder batch = createBatch("a", 0, 1).toBuilder();
+        batch.getSourceBuilder().addExcludedOffsets(0).addExcludedChecksums(11);
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())).getExclusions())
+                .isEqualTo(TokenResponse.Exclusions.newBuilder()
+                        .addOffsets(0)
+                        .addChecksums(12)
+                        .build());
+        batch.getSourceBuilder().addExcludedOffsets(0).addExcludedChecksums(12);
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())).getSourceOffset())
+                .isEqualTo(1);
+        SendEventsRequest.Builder wildcardBatch = createBatch("a", 1, 3).toBuilder();
+        wildcardBatch.getSourceBuilder().addExcludedOffsets(1);
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(wildcardBatch.build()))
+                        .getSourceOffset())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void exclusionWithoutAnEpochKeepsTheStoredOne() {
+        startCluster(1);
+        Node leader = cluster.nodes.getFirst();
+        Source source = createSource("a", 0).setEpoch(4).build();
+        cluster.awaitValue(leader.ingest.updateSources(createUpdate(source).build()));
+
+        cluster.awaitValue(leader.ingest.sendEvents(createExclusion("a", List.of(0L))));
+
+        assertThat(cluster.awaitValue(leader.ingest.listSources()).getSourcesList())
+                .containsExactly(source);
+    }
+
+    @Test
+    void uncommittedExclusionFencesALaterBatchUntilTheSourceIsUpdated() {
+        startCluster(1);
+        Node leader = cluster.nodes.getFirst();
+
+        var _ = leader.ingest.sendEvents(createExclusion("a", List.of(0L)));
+
+        assertThat(cluster.awaitValue(leader.ingest.sendEvents(createBatch("a", 0, 1)))
+                        .getFenced())
+                .isTrue();
+        cluster.awaitValue(leader.ingest.updateSources(
+                createUpdate(createSource("a", 0).build()).build()));
+        assertThat(sendRange(leader, "a", 0, 1)).isEqualTo(1);
+    }
+
+    @Test
+    void refusesOnlyNewExcludedOffsetsAtTheLimit() {
+        startCluster(1);
+        Node leader = cluster.nodes.getFirst();
+        List<Long> offsets = LongStream.range(1, 1 + ExcludedOffsets.MAX_OFFSET_COUNT / 8)
+                .boxed()
+                .toList();
+        var accepted = LoopFutures.collectValues(IntStream.range(0, 8)
+                .mapToObj(index -> leader.ingest.sendEvents(createExclusion("source-" + index, offsets)))
+                .toList());
+        SendEventsRequest further = createExclusion("new", List.of(0L));
+
+        assertThat(cluster.awaitFailure(leader.ingest.sendEvents(further))).hasMessageContaining("excluded offsets");
+        cluster.awaitValue(accepted);
+        cluster.awaitValue(leader.ingest.sendEvents(createExclusion("source-0", offsets)));
+        SendEventsRequest.Builder skip = createExclusion("source-0", List.of()).toBuilder();
+        skip.getSourceBuilder().setEndOffset(2);
+        cluster.awaitValue(leader.ingest.sendEvents(skip.build()));
+        cluster.awaitValue(leader.ingest.sendEvents(further));
+    }
+
+    @Test
+    void refusesAnUnknownActionWithTheErrorThatConsumersRetry() {
+        startCluster(1);
+        SendEventsRequest batch =
+                createBatch("a", 0, 1).toBuilder().setActionNames(0, "buy").build();
+        Schema schema = Schema.fromConfig(ConfigFactory.load());
+
+        assertThat(cluster.awaitFailure(cluster.nodes.getFirst().ingest.sendEvents(batch)))
+                .matches(ErrorMessages::isUnknownActionError);
+        assertThatExceptionOfType(TuvaluException.class)
+                .isThrownBy(() -> new RequestValidator(schema, schema.actionLabels()::keySet).validateEvents(batch))
+                .matches(ErrorMessages::isUnknownActionError);
+    }
+
+    @Test
+    void rewindPrecedesLaterBatchAndIsNotRepeatedByRetry() {
+        startCluster(1);
+        Node leader = cluster.nodes.getFirst();
+        sendRange(leader, "a", 0, 10);
+        UpdateSourcesRequest rewind = createUpdate(createSource("a", 4).build()).build();
+
+        var _ = leader.ingest.updateSources(rewind);
+        assertThat(cluster.awaitFailure(leader.ingest.sendEvents(createBatch("a", 10, 12))))
+                .hasMessageContaining("offset 4");
+        sendRange(leader, "a", 4, 10);
+        cluster.awaitValue(leader.ingest.updateSources(rewind));
+
+        assertThat(sendRange(leader, "a", 4, 5)).isEqualTo(10);
+    }
+
+    @Test
+    void offsetsOfOlderFormatsDecideAndGetTheirNamesFromTheNextBatch() {
+        // The 0.2.0 preview wrote both: a header of version 2 with a=5 and b=3, and an entry of version 3 with b's
+        // offsets 7 and 8.
+        ByteString header = ByteString.copyFrom(
+                Base64.getDecoder().decode("CAIyFAlGJthhfKAP+BE/q02YRDpqghgFMhQJu120I5EKeIARFAIbzFk57EYYAw=="));
+        ByteString entry = ByteString.copyFrom(Base64.getDecoder()
+                .decode("CAMSPRogAQAAAAAAAAABAAAAAAAAAAEAAAAAAAAAAQAAAAAAAAAiAQEpu120I5EKeIAxFAIbzFk57EaQAQmYAQc="));
+        var offsets = new SourceOffsets(FingerprintCheckpointCodec.decodeHeader(header));
+        offsets.addBatches(EventEntryCodec.decodeEntry(entry));
+        var currentHeader = PartitionHeader.newBuilder();
+        offsets.writeHeader(currentHeader);
+        var reloaded = new SourceOffsets(currentHeader.build());
+        Map<Fingerprint, Source> listed =
+                SourceNames.indexSources(reloaded.listSources().getSourcesList());
+
+        Map.of("a", 5L, "b", 9L).forEach((name, expectedOffset) -> {
+            Fingerprint fingerprint = BatchEncoder.getFingerprint(
+                    BatchEncoder.encodeBatch(Schema.fromConfig(ConfigFactory.load()), createBatch(name, 0, 1)));
+            assertThat(reloaded.getOffset(fingerprint)).isEqualTo(expectedOffset);
+            assertThat(listed.get(Fingerprint.computeForSource(name)).getOffset())
+                    .isEqualTo(expectedOffset);
+        });
+
+        Source unnamed = reloaded.listSources().getSources(0);
+        cluster = new IngestCluster(1, 2, "cluster.partitions = 4");
+        Node node = cluster.nodes.getLast();
+
+        cluster.awaitValue(node.ingest.updateSources(createUpdate(unnamed).build()));
+
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .containsExactly(unnamed);
+        assertThat(sendRange(node, "a", 0, 1)).isEqualTo(5);
+        assertThat(sendRange(node, "a", 5, 6)).isEqualTo(6);
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .containsExactly(createSource("a", 6).build());
+    }
+
+    @Test
+    void remembersOffsetBeyondRetryHorizonTruncationAndFailover() {
+        startCluster(1);
+        sendRange(cluster.nodes.getFirst(), "a", 0, 10);
+        cluster.runForMillis(30_000);
+        Node successor = cluster.nodes.getLast();
+        cluster.failOver(successor);
+
+        assertThat(sendRange(successor, "a", 0, 7)).isEqualTo(10);
+        assertThat(successor.getCount("tuvalu.ingest.events")).isZero();
+    }
+
+    @Test
+    void reportsOffsetOnlyAfterItsCommit() {
+        startCluster(1);
+        Node leader = cluster.nodes.getFirst();
+        leader.gate.closePaths("/logs/");
+        var original = leader.ingest.sendEvents(createBatch("a", 0, 10));
+        var overlapping = leader.ingest.sendEvents(createBatch("a", 0, 20));
+        cluster.runForMillis(500);
+        assertThat(overlapping).isNotDone();
+
+        leader.gate.openPaths("/logs/");
+
+        var expected = cluster.awaitValue(original).toBuilder().setDuplicate(true);
+        assertThat(cluster.awaitValue(overlapping)).isEqualTo(expected.build());
+    }
+
+    @Test
+    void refusesOnlyNewSourcesAtTheLimit() {
+        startCluster(1);
+        Node leader = cluster.nodes.getFirst();
+        var accepted = LoopFutures.collectValues(IntStream.range(0, SourceOffsets.MAX_SOURCE_COUNT)
+                .mapToObj(index -> leader.ingest.sendEvents(createBatch("source-" + index, 0, 1)))
+                .toList());
+
+        assertThat(cluster.awaitFailure(leader.ingest.sendEvents(createBatch("new", 0, 1)))
+                        .getCode())
+                .isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(cluster.awaitValue(accepted)).allMatch(response -> response.getSourceOffset() == 1);
+
+        cluster.runForMillis(5000);
+        cluster.failOver(cluster.nodes.getLast());
+        assertThat(sendRange(cluster.nodes.getLast(), "source-7", 0, 2)).isEqualTo(1);
+        assertThat(sendRange(cluster.nodes.getLast(), "source-7", 1, 2)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void concurrentSendersLogEachOffsetOnceAcrossFailover(int seed) {
+        startCluster(seed);
+        var random = new Random(seed);
+        long[] senderOffsets = new long[3];
+        int failoverRound = random.nextInt(200);
+        for (int round = 0; round < 200; round++) {
+            int sender = random.nextInt(senderOffsets.length);
+            SendEventsRequest batch =
+                    createBatch("a", senderOffsets[sender], senderOffsets[sender] + random.nextInt(1, 10));
+            CompletableFuture<TokenResponse> call =
+                    cluster.nodes.getLast().ingest.sendEvents(batch);
+            var _ = call.thenAccept(response -> senderOffsets[sender] = response.getSourceOffset());
+            cluster.runForMillis(random.nextInt(8));
+            if (round == failoverRound) {
+                cluster.failOver(cluster.nodes.getLast());
+            }
+        }
+        cluster.runForMillis(5000);
+
+        long endOffset = sendRange(cluster.nodes.getLast(), "a", 0, 1);
+        List<Long> loggedOffsets = consumer.getEntries().stream()
+                .flatMap(entry -> EventEntryCodec.decodeEntry(entry).stream())
+                .flatMap(batch -> LongStream.range(batch.getSourceStartOffset(), batch.getSourceEndOffset())
+                        .boxed())
+                .toList();
+        assertThat(loggedOffsets)
+                .hasSizeGreaterThan(50)
+                .isEqualTo(LongStream.range(0, endOffset).boxed().toList());
+    }
+
+    /** Stored offsets are found by these hashes. */
+    @Test
+    void hashesOfSourceAreStable() {
+        SendEventsRequest batch = createBatch("a", 3, 4);
+
+        assertThat(Fingerprint.compute(batch)).isEqualTo(new Fingerprint(-572062171574819258L, -9049356434960176321L));
+        assertThat(RoutingHash.compute(batch).high()).isEqualTo(-1586309919681319596L);
+    }
+
+    private void startCluster(int seed) {
+        cluster = new IngestCluster(
+                seed,
+                2,
+                "cluster.partitions = 1, ingest { checkpoint_interval = 1s, retry_horizon = 3s }, log.ledger_max_age = 1s");
+        consumer = EventConsumer.startTraining(cluster);
+    }
+
+    private static Source.Builder createSource(String name, long offset) {
+        return Source.newBuilder().setName(name).setOffset(offset);
+    }
+
+    private static UpdateSourcesRequest.Builder createUpdate(Source source) {
+        return UpdateSourcesRequest.newBuilder().setBatchId("update").addSources(source);
+    }
+
+    private long sendRange(Node node, String source, long startOffset, long endOffset) {
+        return cluster.awaitValue(node.ingest.sendEvents(createBatch(source, startOffset, endOffset)))
+                .getSourceOffset();
+    }
+
+    private static SendEventsRequest createExclusion(String source, List<Long> offsets) {
+        return TestBatches.createBatch(0, 0).toBuilder()
+                .setSource(SourceRange.newBuilder().setName(source).addAllExcludedOffsets(offsets))
+                .build();
+    }
+
+    /** Each batch has one event of its own. */
+    private SendEventsRequest createBatch(String source, long startOffset, long endOffset) {
+        return TestBatches.createBatch(batchCount++, 1).toBuilder()
+                .setSource(SourceRange.newBuilder()
+                        .setName(source)
+                        .setStartOffset(startOffset)
+                        .setEndOffset(endOffset))
+                .build();
+    }
+}

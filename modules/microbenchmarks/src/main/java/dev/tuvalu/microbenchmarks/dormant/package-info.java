@@ -1,2 +1,0 @@
-/** Compares the files of dormant rows with RocksDB. */
-package dev.tuvalu.microbenchmarks.dormant;

@@ -1,0 +1,146 @@
+package dev.tuvalu.model.dense;
+
+import static dev.tuvalu.model.dense.InputBlock.BLOCK_SIZE;
+
+import dev.tuvalu.model.ModelShape;
+import dev.tuvalu.model.math.Matrix;
+import dev.tuvalu.model.math.MatrixMath;
+import dev.tuvalu.model.row.RowGradients;
+import dev.tuvalu.model.row.RowIndexes;
+import java.util.Arrays;
+
+/** The gradients and curvatures of the inputs of one {@link InputBlock}, which it distributes to the pooled rows. */
+public final class InputGradients {
+    private final ModelShape shape;
+    private final InputOrder order;
+    private final LossDerivatives[] losses;
+
+    /** By objective and position. */
+    private final float[][] biasScales;
+
+    /** The derivatives of the loss of all objectives by the inputs. */
+    private final Matrix gradients;
+
+    /** By position and event, summed over the objectives: the embedding's curvature, and its gradient's squared length. */
+    private final float[][] curvatures;
+
+    private final float[][] squaredGradients;
+    private final float[] squaredNorms = new float[BLOCK_SIZE];
+    private final float[] weights = new float[BLOCK_SIZE];
+
+    // For each ID of one feature in the block: its event, and 1 over the length of its list.
+    private int[] idEvents = new int[BLOCK_SIZE];
+    private float[] idShares = new float[BLOCK_SIZE];
+
+    private int firstEvent;
+    private int eventCount;
+
+    InputGradients(ModelShape shape, InputOrder order, LossDerivatives[] losses) {
+        this.shape = shape;
+        this.order = order;
+        this.losses = losses;
+        biasScales = new float[shape.objectiveCount()][shape.featureCount()];
+        gradients = Matrix.allocate(BLOCK_SIZE, shape.getInputCount());
+        curvatures = new float[shape.featureCount()][BLOCK_SIZE];
+        squaredGradients = new float[shape.featureCount()][BLOCK_SIZE];
+    }
+
+    /** Adds one feature's gradients to the rows of the block's events. It does not count the events. */
+    public void addRowGradients(int feature, RowIndexes rowIndexes, RowGradients target) {
+        int position = order.getPosition(feature);
+        int column = position * shape.getPaddedDimension();
+        int[] indexes = rowIndexes.getIndexes();
+        float[] positionSquares = squaredGradients[position];
+        float[] positionCurvatures = curvatures[position];
+        int start = rowIndexes.getStart(feature, firstEvent);
+        int idCount = listShares(feature, rowIndexes);
+        for (int index = 0; index < idCount; index++) {
+            int event = idEvents[index];
+            target.addEmbeddingGradient(
+                    indexes[start + index],
+                    idShares[index],
+                    weights[event],
+                    gradients.values(),
+                    gradients.getOffset(event, column),
+                    positionSquares[event],
+                    positionCurvatures[event]);
+        }
+        for (int objective = 0; objective < losses.length; objective++) {
+            float scale = biasScales[objective][position];
+            LossDerivatives loss = losses[objective];
+            for (int index = 0; index < idCount; index++) {
+                int event = idEvents[index];
+                target.addBiasGradient(
+                        indexes[start + index],
+                        objective,
+                        idShares[index],
+                        scale * loss.errors[event],
+                        scale * scale * loss.curvatures[event]);
+            }
+        }
+    }
+
+    /** Fills {@code idEvents} and {@code idShares} for one feature, and returns its number of IDs in the block. */
+    private int listShares(int feature, RowIndexes rowIndexes) {
+        int start = rowIndexes.getStart(feature, firstEvent);
+        int idCount = rowIndexes.getStart(feature, firstEvent + eventCount) - start;
+        if (idCount > idEvents.length) {
+            idEvents = new int[2 * idCount];
+            idShares = new float[2 * idCount];
+        }
+        if (rowIndexes.hasOneIdPerEvent(feature)) {
+            Arrays.fill(idShares, 0, idCount, 1);
+            for (int event = 0; event < idCount; event++) {
+                idEvents[event] = event;
+            }
+            return idCount;
+        }
+        for (int event = 0; event < eventCount; event++) {
+            int from = rowIndexes.getStart(feature, firstEvent + event) - start;
+            int to = rowIndexes.getStart(feature, firstEvent + event + 1) - start;
+            Arrays.fill(idEvents, from, to, event);
+            Arrays.fill(idShares, from, to, 1f / (to - from));
+        }
+        return idCount;
+    }
+
+    /** Returns the sum of the block's normalized weights. An event has the largest of its objectives' weights. */
+    float startBlock(DenseNetwork network, int first, int count) {
+        firstEvent = first;
+        eventCount = count;
+        for (int position = 0; position < shape.featureCount(); position++) {
+            Arrays.fill(curvatures[position], 0, count, 0);
+            Arrays.fill(squaredGradients[position], 0, count, 0);
+            for (int objective = 0; objective < losses.length; objective++) {
+                biasScales[objective][position] = network.getBiasScale(objective, position);
+            }
+        }
+        float weightSum = 0;
+        for (int event = 0; event < count; event++) {
+            weights[event] = losses[0].weights[event];
+            for (int objective = 1; objective < losses.length; objective++) {
+                weights[event] = Math.max(weights[event], losses[objective].weights[event]);
+            }
+            weightSum += weights[event];
+        }
+        return weightSum;
+    }
+
+    /** Adds the objectives in ascending order, each with the derivatives of its logits by the inputs. */
+    void addObjective(int objective, Matrix jacobians) {
+        LossDerivatives loss = losses[objective];
+        int padded = shape.getPaddedDimension();
+        MatrixMath.addScaledRows(
+                objective > 0, loss.errors, jacobians, gradients, eventCount, shape.featureCount() * padded);
+        for (int position = 0; position < shape.featureCount(); position++) {
+            Matrix columns = jacobians.skipColumns(position * padded);
+            MatrixMath.computeDotProducts(columns, columns, squaredNorms, eventCount, padded);
+            float[] positionCurvatures = curvatures[position];
+            float[] positionSquares = squaredGradients[position];
+            for (int event = 0; event < eventCount; event++) {
+                positionCurvatures[event] += loss.curvatures[event] * squaredNorms[event];
+                positionSquares[event] += loss.errors[event] * loss.errors[event] * squaredNorms[event];
+            }
+        }
+    }
+}

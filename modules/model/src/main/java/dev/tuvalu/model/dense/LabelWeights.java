@@ -1,0 +1,81 @@
+package dev.tuvalu.model.dense;
+
+import dev.tuvalu.core.data.EventLabels;
+import java.nio.ByteBuffer;
+
+/**
+ * The weight sum and the event count of each label of each objective, from which {@link LossDerivatives} takes the mean
+ * weights.
+ *
+ * <p>Format: for each objective and the labels 0 and 1, the float32 weight sum and the float32 event count.
+ */
+public final class LabelWeights {
+    /** The number of a label's events over which its mean weight is estimated. */
+    private static final double MEMORY_EVENTS = 1000;
+
+    // By 2 * objective + label.
+    private final double[] weightSums;
+    private final double[] eventCounts;
+
+    public LabelWeights(int objectiveCount) {
+        weightSums = new double[2 * objectiveCount];
+        eventCounts = new double[2 * objectiveCount];
+    }
+
+    static int getEncodedBytes(int objectiveCount) {
+        return 4 * objectiveCount * Float.BYTES;
+    }
+
+    void addEvents(EventLabels labels) {
+        for (int objective = 0; objective < weightSums.length / 2; objective++) {
+            for (int event = 0; event < labels.getSize(); event++) {
+                if (labels.hasLabel(event, objective)) {
+                    int index = 2 * objective + labels.getLabel(event, objective);
+                    weightSums[index] += labels.getWeight(event);
+                    eventCounts[index]++;
+                }
+            }
+        }
+    }
+
+    /** Returns the sums after the events of {@code later}, with exponential decay. */
+    LabelWeights mergeWith(LabelWeights later) {
+        var merged = new LabelWeights(weightSums.length / 2);
+        for (int index = 0; index < weightSums.length; index++) {
+            double divisor = 1 + later.eventCounts[index] / MEMORY_EVENTS;
+            // Rounded as in the encoding, so that a decoded network trains exactly as the original.
+            merged.weightSums[index] = (float) ((weightSums[index] + later.weightSums[index]) / divisor);
+            merged.eventCounts[index] = (float) ((eventCounts[index] + later.eventCounts[index]) / divisor);
+        }
+        return merged;
+    }
+
+    /** Returns a positive mean. A label without events has the mean of the other label, or else 1. */
+    double getMeanWeight(int objective, int label) {
+        int index = 2 * objective + (weightSums[2 * objective + label] > 0 ? label : 1 - label);
+        return weightSums[index] > 0 && eventCounts[index] > 0 ? weightSums[index] / eventCounts[index] : 1;
+    }
+
+    ByteBuffer encodeTo(ByteBuffer target) {
+        for (int index = 0; index < weightSums.length; index++) {
+            target.putFloat((float) weightSums[index]).putFloat((float) eventCounts[index]);
+        }
+        return target;
+    }
+
+    void addEncoded(ByteBuffer source) {
+        for (int index = 0; index < weightSums.length; index++) {
+            weightSums[index] += readSum(source);
+            eventCounts[index] += readSum(source);
+        }
+    }
+
+    private static float readSum(ByteBuffer source) {
+        float sum = source.getFloat();
+        if (!(sum >= 0 && Float.isFinite(sum))) {
+            throw new IllegalArgumentException(
+                    "A label's weight sum or event count is %s; expected a finite value of at least 0".formatted(sum));
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,55 @@
+package dev.tuvalu.request;
+
+import dev.tuvalu.api.StringIds;
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.core.data.Schema;
+import java.io.IOException;
+import java.util.List;
+
+/** Reads the values of one feature from successive JSON objects. Not thread-safe. */
+final class JsonColumn {
+    private final Schema.Feature feature;
+    private final Column.Builder column;
+
+    JsonColumn(Schema.Feature feature) {
+        this.feature = feature;
+        column = Column.newBuilder().setFeature(feature.name());
+    }
+
+    static JsonColumn[] createColumns(List<Schema.Feature> features) {
+        return features.stream().map(JsonColumn::new).toArray(JsonColumn[]::new);
+    }
+
+    /** Reads the value of the object at {@code objectIndex}. The objects since the previous call have no IDs. */
+    void readValue(JsonReader reader, int objectIndex) throws IOException {
+        if (!feature.hasVariableIdCount()) {
+            readId(reader);
+            return;
+        }
+        padIdCounts(objectIndex);
+        if (feature.isList()) {
+            column.addIdCounts(reader.readIdList(feature.maxIds(), _ -> readId(reader)));
+        } else {
+            readId(reader);
+            column.addIdCounts(1);
+        }
+    }
+
+    Column buildColumn(int objectCount) {
+        if (feature.hasVariableIdCount()) {
+            padIdCounts(objectCount);
+        }
+        return column.build();
+    }
+
+    /** Strings are hashed at once, so that a decoded request is as small as one with integers. */
+    private void readId(JsonReader reader) throws IOException {
+        column.addIds(feature.hasStringIds() ? StringIds.hashId(reader.readStringId()) : reader.readUnsignedLong());
+    }
+
+    private void padIdCounts(int objectCount) {
+        while (column.getIdCountsCount() < objectCount) {
+            column.addIdCounts(0);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package dev.tuvalu.request;
+
+import static dev.tuvalu.api.ErrorMessages.createActionIndexError;
+import static dev.tuvalu.api.ErrorMessages.createInvalidArgument;
+import static dev.tuvalu.api.ErrorMessages.quoteValue;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.EventOutcomes;
+import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.v1.LabelColumn;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Checks the actions, labels and weights of a batch. Thread-safe. */
+record OutcomeValidator(List<String> objectives, Supplier<Set<String>> actionNames, Predicate<String> isRemovedAction) {
+    void validateOutcomes(SendEventsRequest request, int eventCount) {
+        var hasLabel = new boolean[eventCount];
+        var seenObjectives = new HashSet<String>();
+        for (LabelColumn labels : request.getLabelsList()) {
+            if (!seenObjectives.add(labels.getObjective())) {
+                throw createInvalidArgument(
+                        "labels", "objective " + quoteValue(labels.getObjective()) + " is repeated");
+            }
+            validateLabels(labels, hasLabel);
+        }
+        RequestValidator.validateRange("skipped_actions", request.getSkippedActionsCount(), Limits.MAX_ACTION_NAMES);
+        if (request.getSkippedActionsList().contains(EventOutcomes.NO_ACTION)) {
+            throw createInvalidArgument("skipped_actions", "has the empty string; expected names of actions");
+        }
+        validateActions(request.getActionNamesList(), request.getSkippedActionsList(), request.getActions(), hasLabel);
+        if (request.getWeightsCount() > 0) {
+            validateLength("weights", request.getWeightsCount(), eventCount);
+        }
+        for (int event = 0; event < request.getWeightsCount(); event++) {
+            if (!Limits.isValidWeight(request.getWeights(event))) {
+                throw createInvalidArgument(
+                        "events[" + event + "].weight",
+                        "is %s; expected %s".formatted(request.getWeights(event), Limits.WEIGHT_RANGE));
+            }
+        }
+    }
+
+    void validateAction(String action, String fieldName) {
+        if (!actionNames.get().contains(action) && !isRemovedAction.test(action)) {
+            throw createInvalidArgument(fieldName, quoteValue(action) + " is not one of " + actionNames.get());
+        }
+    }
+
+    static void validateOutcome(int event, boolean hasAction, boolean hasLabel) {
+        if (hasAction == hasLabel) {
+            throw createInvalidArgument(
+                    "events[" + event + "]",
+                    hasAction
+                            ? "has both action and labels; expected one of them"
+                            : "has neither an action nor any labels");
+        }
+    }
+
+    /** Marks the events that have a label of this objective in {@code hasLabel}. */
+    private void validateLabels(LabelColumn labels, boolean[] hasLabel) {
+        String objective = labels.getObjective();
+        if (!objectives.contains(objective)) {
+            throw createInvalidArgument(
+                    "labels", quoteValue(objective) + " is not one of model.objectives, which is " + objectives);
+        }
+        validateLength("labels." + objective, labels.getValues().size(), hasLabel.length);
+        for (int event = 0; event < hasLabel.length; event++) {
+            int label = Byte.toUnsignedInt(labels.getValues().byteAt(event));
+            if (label > EventOutcomes.OMITTED_LABEL) {
+                throw createInvalidArgument(
+                        "events[%d].labels.%s".formatted(event, objective),
+                        "is %d; expected 0, 1, or 2 to omit it".formatted(label));
+            }
+            hasLabel[event] |= label != EventOutcomes.OMITTED_LABEL;
+        }
+    }
+
+    private void validateActions(
+            List<String> names, List<String> skippedNames, ByteString actions, boolean[] hasLabel) {
+        if (!actions.isEmpty() || !names.isEmpty()) {
+            RequestValidator.validateCount("action_names", names.size(), Limits.MAX_ACTION_NAMES);
+        }
+        int noActionIndex = objectives.isEmpty() ? -1 : names.indexOf(EventOutcomes.NO_ACTION);
+        var isValidated = new boolean[names.size()];
+        for (int nameIndex = 0; nameIndex < isValidated.length; nameIndex++) {
+            isValidated[nameIndex] = skippedNames.contains(names.get(nameIndex));
+        }
+        for (int event = 0; event < hasLabel.length; event++) {
+            int nameIndex = actions.isEmpty() ? noActionIndex : Byte.toUnsignedInt(actions.byteAt(event));
+            if (nameIndex >= isValidated.length) {
+                throw createActionIndexError(event, nameIndex, names.size());
+            }
+            validateOutcome(event, nameIndex != noActionIndex, hasLabel[event]);
+            if (nameIndex != noActionIndex && !isValidated[nameIndex]) {
+                validateAction(names.get(nameIndex), "events[" + event + "].action");
+                isValidated[nameIndex] = true;
+            }
+        }
+        for (int nameIndex = 0; nameIndex < isValidated.length; nameIndex++) {
+            if (nameIndex != noActionIndex && !isValidated[nameIndex]) {
+                validateAction(names.get(nameIndex), "action_names[" + nameIndex + "]");
+            }
+        }
+    }
+
+    private static void validateLength(String fieldName, int length, int eventCount) {
+        if (length != eventCount) {
+            throw createInvalidArgument(
+                    fieldName, "has %d values; expected %d, one per event".formatted(length, eventCount));
+        }
+    }
+}

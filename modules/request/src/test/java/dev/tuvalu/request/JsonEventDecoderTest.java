@@ -1,0 +1,133 @@
+package dev.tuvalu.request;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.EventOutcomes;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.core.data.Schema;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonEventDecoderTest {
+    private static final Schema SCHEMA = Schema.fromConfig(ConfigFactory.load(ConfigFactory.parseString("""
+            model { features = [user, author, tags], objectives = [finish, like] }
+            features { user.id_type = string, author.optional = true, tags.max_ids = 2 }
+            """)));
+    private static final String LABELED = "{'user': 'tuva', 'tags': [4, 9], 'labels': {'like': 1}, 'weight': 2.5}";
+    private static final String SKIPPED = "{'user': 'ola', 'author': 3, 'tags': [], 'action': 'skip'}";
+
+    private final JsonEventDecoder decoder =
+            new JsonEventDecoder(SCHEMA.buildTopology().build());
+    private final RequestValidator validator = new RequestValidator(SCHEMA, SCHEMA.actionLabels()::keySet);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ``                                                             | is empty
+            [1]                                                            | expected an object
+            {'user': 'a', 'tags': [1], 'action': 'like'                    | invalid JSON
+            {'user': 'a', 'tags': [1], 'action': 'liked'}                  | is not one of
+            {'user': 'a', 'labels': {'finish': 1}, 'tags': [1, 2, 3]}      | max_ids
+            {'tags': [1], 'action': 'like'}                                | user: the field is required
+            {'user': 'a', 'tags': [1], 'action': 'like'} {}                | data after the JSON object
+            """)
+    void invalidDocumentLeavesNoTraceInTheEvents(String invalid, String expectedError) {
+        JsonEventDecoder.Result result = decodeEvents(LABELED, invalid, SKIPPED);
+
+        assertThat(result.errors()).containsOnlyKeys(1);
+        assertThat(result.errors().get(1)).contains(expectedError);
+        assertThat(result.events()).isEqualTo(decodeEvents(LABELED, SKIPPED).events());
+    }
+
+    @Test
+    void ignoresUnknownFieldsOfAnyType() {
+        String extended = SKIPPED.replace("'author'", "'device': {'user': [1, {}]}, 'version': 2, 'author'");
+
+        assertThat(decodeEvents(extended)).isEqualTo(decodeEvents(SKIPPED));
+    }
+
+    @Test
+    void ignoresAnUnknownLabelBesideAKnownOne() {
+        assertThat(decodeEvents(LABELED.replace("'like'", "'buy': 1, 'like'"))).isEqualTo(decodeEvents(LABELED));
+        assertThat(decodeEvents(LABELED.replace("'like'", "'buy'"), LABELED.replace("'like'", "'Finish': 1, 'like'"))
+                        .errors())
+                .containsOnlyKeys(0, 1);
+    }
+
+    /** A batch that ingest refused would block its Kafka partition. */
+    @Test
+    void ingestAcceptsTheEventsOfRandomlyDamagedDocuments() {
+        var random = new Random(1);
+        List<byte[]> documents = Stream.generate(() -> {
+                    byte[] document = encodeDocument(random.nextBoolean() ? LABELED : SKIPPED);
+                    document[random.nextInt(document.length)] = (byte) random.nextInt();
+                    return document;
+                })
+                .limit(20_000)
+                .toList();
+
+        JsonEventDecoder.Result result = decoder.decodeEvents(documents);
+
+        validator.validateEvents(result.events().toBuilder().setBatchId("any").build());
+        assertThat(result.errors()).isNotEmpty().hasSize(documents.size() - EventOutcomes.countEvents(result.events()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'', 0, 1, source.name",
+        "a, 1, 1, source.start_offset",
+        "a, -1, 1, source.start_offset",
+        "a, 0, -1, source.end_offset"
+    })
+    void invalidSourceIsRefused(String name, long startOffset, long endOffset, String expectedField) {
+        SendEventsRequest request = decodeEvents(SKIPPED).events().toBuilder()
+                .setSource(SourceRange.newBuilder()
+                        .setName(name)
+                        .setStartOffset(startOffset)
+                        .setEndOffset(endOffset))
+                .build();
+
+        assertThatThrownBy(() -> validator.validateEvents(request)).hasMessageStartingWith(expectedField);
+    }
+
+    @Test
+    void excludedChecksumsOfAnotherLengthAreRefused() {
+        SendEventsRequest request = decodeEvents(SKIPPED).events().toBuilder()
+                .setSource(SourceRange.newBuilder()
+                        .setName("a")
+                        .setEndOffset(1)
+                        .addAllExcludedOffsets(List.of(1L, 2L))
+                        .addExcludedChecksums(7))
+                .build();
+
+        assertThatThrownBy(() -> validator.validateEvents(request)).hasMessageStartingWith("source.excluded_checksums");
+    }
+
+    @Test
+    void skippedActionNeedsANameButNoConfiguration() {
+        SendEventsRequest.Builder request =
+                decodeEvents(SKIPPED).events().toBuilder().setBatchId("any").setActionNames(0, "removed");
+
+        validator.validateEvents(request.addSkippedActions("removed").build());
+
+        assertThatThrownBy(() ->
+                        validator.validateEvents(request.addSkippedActions("").build()))
+                .hasMessageStartingWith("skipped_actions");
+    }
+
+    private JsonEventDecoder.Result decodeEvents(String... documents) {
+        return decoder.decodeEvents(
+                Stream.of(documents).map(JsonEventDecoderTest::encodeDocument).toList());
+    }
+
+    private static byte[] encodeDocument(String document) {
+        return document.replace('\'', '"').getBytes(UTF_8);
+    }
+}

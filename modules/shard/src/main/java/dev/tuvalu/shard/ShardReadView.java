@@ -1,0 +1,23 @@
+package dev.tuvalu.shard;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.table.ShardTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a complete copy publishes to readers after each step. A sparse shard's table may already be at a later version
+ * when it is read, so {@code version} and {@code watermarks} are lower bounds there. Nothing may modify the array.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Watermarks are checked on every request; read views are never compared.
+public record ShardReadView(
+        long version,
+        long[] watermarks,
+        long publishedNanos,
+        long rowCount,
+        List<Long> eventCounts,
+        @Nullable ShardTable table,
+        @Nullable DenseNetwork network,
+        ByteString encodedNetwork,
+        boolean hasIncompleteRestore) {}

@@ -1,0 +1,274 @@
+package dev.tuvalu.snapshot;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Lists;
+import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.DeletionRecord;
+import dev.tuvalu.api.v1.OperationState;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.RowOperation.RestorePhase;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.core.data.DeletionSet;
+import dev.tuvalu.core.data.RowOperations;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+
+/**
+ * One restore. It checks everything that it can before its first change, and then:
+ *
+ * <ol>
+ *   <li>begins, which supersedes any incomplete restore, and waits until the verdict says so;
+ *   <li>sets the dense network, whose embedding seeds must be in effect when concurrent events train restored rows;
+ *   <li>replaces every key range without evicting, because an eviction would prefer the restored rows, which are idle, to
+ *       those that later ranges delete;
+ *   <li>writes the rows again if a full shard has omitted or evicted any. Only the rows of concurrent events now share
+ *       the capacity with them;
+ *   <li>sets the dense network again, which concurrent events have trained on mixed rows, and only then sets the offsets
+ *       of the sources, which a consumer follows at once;
+ *   <li>finishes.
+ * </ol>
+ */
+public final class ModelRestorer {
+    private static final int OPERATIONS_PER_SUPERSESSION_CHECK = 16;
+
+    /** {@code otherClusters} supply further records of deletions. */
+    public record Options(
+            boolean allowEviction,
+            boolean allowUnrecordedDeletions,
+            boolean rewindSources,
+            List<ModelLifecycle> otherClusters) {}
+
+    /**
+     * The three counts add up to the snapshot's rows.
+     *
+     * @param deletedCount the rows that were deleted after the snapshot
+     * @param excessCount the rows beyond the row capacity
+     * @param hasEvictions idle rows were evicted, for the excess rows or for those of concurrent events
+     */
+    public record Result(long restoredCount, long deletedCount, long excessCount, boolean hasEvictions) {}
+
+    /** The outcome of writing all rows once. */
+    private record Sweep(ModelLifecycle lifecycle, long deletedCount, long omittedCount, long evictedCount) {
+        boolean hasReachedCapacity() {
+            return omittedCount + evictedCount > 0;
+        }
+    }
+
+    private final ClusterModel cluster;
+    private final Snapshot snapshot;
+    private final boolean allowEviction;
+    private final boolean rewindSources;
+    private final long restoreId;
+    private final RestorePlan plan;
+    private final RestoreDeletions deletions;
+    private boolean exceedsCapacity;
+    private String beginToken = "";
+    private long sentOperationCount;
+    private long sentRowCount;
+
+    public ModelRestorer(ClusterModel cluster, Snapshot snapshot, Options options, RandomGenerator random) {
+        checkArgument(
+                !options.rewindSources() || snapshot.getSources().isPresent(),
+                "The snapshot has format version 1, which holds no offsets for --rewind-sources");
+        this.cluster = cluster;
+        this.rewindSources = options.rewindSources();
+        this.snapshot = snapshot;
+        this.allowEviction = options.allowEviction();
+        this.restoreId = random.nextLong(1, Long.MAX_VALUE);
+        this.plan = new RestorePlan(snapshot.getModelConfig(), cluster.readModelConfig());
+        this.deletions = new RestoreDeletions(
+                snapshot.getLifecycle(), options.otherClusters(), options.allowUnrecordedDeletions());
+    }
+
+    /** The message of a failure says whether the model has changed. */
+    public Result restoreModel() throws IOException {
+        RowOperation denseOperation = plan.convertDenseModel(snapshot.getDenseModel());
+        SourceList initialSources;
+        try {
+            cluster.waitUntilVisible();
+            exceedsCapacity = countExcessRows(cluster.readLifecycle()) > 0 && allowEviction;
+            initialSources = cluster.listSources();
+        } catch (TuvaluException error) {
+            throw new IOException(error.getMessage() + ". The model is unchanged", error);
+        }
+        try {
+            beginRestore();
+            setDenseModel(denseOperation);
+            Result result = restoreRows();
+            setDenseModel(denseOperation);
+            // Without a hold, a batch between the comparison of an offset and its update would fail the restore.
+            try (var _ = cluster.holdSources()) {
+                restoreSources(initialSources);
+            }
+            finishRestore();
+            return result;
+        } catch (TuvaluException | IllegalArgumentException | IOException error) {
+            throw new IOException(
+                    error.getMessage()
+                            + ". The restore is incomplete, and the model may be partly restored; run the command again",
+                    error);
+        }
+    }
+
+    private void beginRestore() {
+        sendOperation(RowOperation.newBuilder().setRestorePhase(RestorePhase.RESTORE_PHASE_BEGIN));
+        cluster.waitUntilVisible();
+        beginToken = cluster.createBarrier();
+        cluster.waitForVerdict(
+                "the verdict reports the restore", () -> cluster.reportsIncompleteRestore() || isSuperseded());
+        for (DeletionRecord record : deletions.listCarriedRecords(readOwnLifecycle())) {
+            sendOperation(RowOperation.newBuilder().setCarriedDeletions(record));
+        }
+        cluster.waitUntilVisible();
+    }
+
+    private void setDenseModel(RowOperation denseOperation) {
+        sendOperation(denseOperation.toBuilder());
+        cluster.waitUntilVisible();
+    }
+
+    private Result restoreRows() throws IOException {
+        Sweep sweep = writeRows(readOwnLifecycle(), RowOperation::toBuilder);
+        if (sweep.hasReachedCapacity()) {
+            sweep = writeRows(
+                    sweep.lifecycle(),
+                    operation -> operation.toBuilder().clearReplacedRange().setAllowEviction(true));
+        }
+        // The capacity may have fallen since the first check.
+        long excessCount = sweep.hasReachedCapacity() ? countExcessRows(sweep.lifecycle()) : 0;
+        checkArgument(
+                sweep.omittedCount() <= excessCount,
+                "%s rows did not fit, because the row capacity fell",
+                sweep.omittedCount());
+        deletions.checkCompleteness(sweep.lifecycle());
+        return new Result(
+                snapshot.getRowCount() - sweep.deletedCount() - excessCount,
+                sweep.deletedCount(),
+                excessCount,
+                sweep.hasReachedCapacity());
+    }
+
+    private Sweep writeRows(ModelLifecycle before, Function<RowOperation, RowOperation.Builder> prepareOperation)
+            throws IOException {
+        DeletionSet deleted = deletions.selectLaterDeletions(before);
+        sentRowCount = 0;
+        for (UnaryOperator<RowOperation> pass : plan.listPasses()) {
+            snapshot.readOperations("Restoring", operation -> {
+                RowOperation retained = deleted.removeDeletedRows(plan.getTargetSchema(), pass.apply(operation));
+                sentRowCount += RowOperations.countWrittenRows(retained);
+                sendOperation(prepareOperation.apply(retained).setExceedsCapacity(exceedsCapacity));
+                if (++sentOperationCount % OPERATIONS_PER_SUPERSESSION_CHECK == 0 && isSuperseded()) {
+                    throw createSupersessionError();
+                }
+            });
+            cluster.waitUntilVisible();
+        }
+        ModelLifecycle after = readOwnLifecycle();
+        long receivedRowCount = after.countSince(before, OperationState::getReceivedRowCount);
+        if (receivedRowCount != sentRowCount) {
+            throw new IOException("The shards received %d of %d rows, so a log has lost entries"
+                    .formatted(receivedRowCount, sentRowCount));
+        }
+        return new Sweep(
+                after,
+                snapshot.getRowCount() - sentRowCount + after.countSince(before, OperationState::getSkippedRowCount),
+                after.countSince(before, OperationState::getOmittedRowCount),
+                after.countSince(before, OperationState::getEvictedRowCount));
+    }
+
+    private void restoreSources(SourceList initialSources) {
+        String barrier = createOwnBarrier();
+        SourceList currentSources = cluster.listSources();
+        List<Source> changes = snapshot.getSources()
+                .map(sources -> sources.listChangesOfIdleSources(initialSources, currentSources, rewindSources))
+                .orElseGet(() -> List.of(SourceNames.createUnknownOffsetsMarker(snapshot.getCreationTime())));
+        for (List<Source> sources : Lists.partition(changes, Limits.MAX_UPDATED_SOURCES)) {
+            var request = UpdateSourcesRequest.newBuilder()
+                    .setBatchId("restore-" + restoreId)
+                    .addAllSources(sources)
+                    .addAllExpectedSources(SnapshotSources.listExpectedSources(sources, currentSources));
+            barrier = updateSources(request, barrier);
+        }
+        // The snapshot's marker is set by now, so no consumer starts a removed source again by itself.
+        List<String> unknownNames = snapshot.getSources()
+                .filter(sources -> rewindSources && sources.hasUnknownOffsets())
+                .map(sources -> sources.listUnknownSources(currentSources))
+                .orElse(List.of());
+        for (List<String> names : Lists.partition(unknownNames, Limits.MAX_UPDATED_SOURCES)) {
+            barrier = updateSources(
+                    UpdateSourcesRequest.newBuilder()
+                            .setBatchId("restore-" + restoreId)
+                            .addAllRemovedNames(names),
+                    barrier);
+        }
+    }
+
+    /** Returns the barrier with which the update was accepted. */
+    private String updateSources(UpdateSourcesRequest.Builder request, String firstBarrier) {
+        String barrier = firstBarrier;
+        while (cluster.updateSources(request.setObservedToken(barrier).build()).getFenced()) {
+            barrier = createOwnBarrier();
+        }
+        return barrier;
+    }
+
+    /** Returns a barrier that covers the beginning of no later restore, or throws. */
+    private String createOwnBarrier() {
+        String barrier = cluster.createBarrier();
+        if (isSuperseded(barrier)) {
+            throw createSupersessionError();
+        }
+        return barrier;
+    }
+
+    private void finishRestore() throws IOException {
+        sendOperation(RowOperation.newBuilder().setRestorePhase(RestorePhase.RESTORE_PHASE_FINISH));
+        cluster.waitUntilVisible();
+        readOwnLifecycle().checkNoIncompleteRestore();
+        cluster.waitForVerdict(
+                "the verdict reports the restore's finish",
+                () -> !cluster.reportsIncompleteRestore() || isSuperseded());
+    }
+
+    private long countExcessRows(ModelLifecycle lifecycle) throws IOException {
+        return new RestoreCapacity(snapshot, plan, deletions.selectLaterDeletions(lifecycle))
+                .countExcessRows(lifecycle, allowEviction);
+    }
+
+    private void sendOperation(RowOperation.Builder operation) {
+        cluster.sendOperation(operation.setRestoreId(restoreId).build());
+    }
+
+    /** Throws unless this is the latest restore of every shard. */
+    private ModelLifecycle readOwnLifecycle() {
+        ModelLifecycle lifecycle = cluster.readLifecycle();
+        if (lifecycle.streamStates().anyMatch(state -> state.getRestoreId() != restoreId)) {
+            throw createSupersessionError();
+        }
+        return lifecycle;
+    }
+
+    private boolean isSuperseded() {
+        return isSuperseded(beginToken);
+    }
+
+    private boolean isSuperseded(String minToken) {
+        return cluster.readLifecycle(plan.getTargetSchema().getDenseShard(), minToken)
+                        .getOperationState()
+                        .getRestoreId()
+                != restoreId;
+    }
+
+    private static CancellationException createSupersessionError() {
+        return new CancellationException("This restore was superseded by a later one");
+    }
+}

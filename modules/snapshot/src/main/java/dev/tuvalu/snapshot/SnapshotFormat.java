@@ -1,0 +1,35 @@
+package dev.tuvalu.snapshot;
+
+/**
+ * The files of a snapshot directory.
+ *
+ * <pre>
+ * manifest.json  format_version, created_at and row_count
+ * lifecycle.bin  from version 2: a ShardLifecycle message per shard, each after its length, read before any row
+ * sources.txtpb  from version 2: a SourceList message as text, read before any row; sources-after.txtpb is read last
+ * model.conf     the settings that define the model, as a configuration file
+ * shard-N.bin    RowOperation messages, each after its length as a varint, whose ranges cover shard N
+ * dense.bin      one such message, with the dense model
+ * SHA256SUMS     the SHA-256 of each other file, as sha256sum writes it
+ * </pre>
+ *
+ * <p>The checksum file gets its name last, after the others are synced. A directory without it is no snapshot. One
+ * without row_count holds only the record of deletions.
+ */
+final class SnapshotFormat {
+    static final int VERSION = 2;
+    static final String MANIFEST_FILE = "manifest.json";
+    static final String CONFIG_FILE = "model.conf";
+    static final String LIFECYCLE_FILE = "lifecycle.bin";
+    static final String SOURCES_FILE = "sources.txtpb";
+    static final String LATER_SOURCES_FILE = "sources-after.txtpb";
+    static final String DENSE_FILE = "dense.bin";
+    static final String CHECKSUM_FILE = "SHA256SUMS";
+    static final String CHECKSUM_SEPARATOR = "  ";
+
+    private SnapshotFormat() {}
+
+    static String getShardFile(int shard) {
+        return "shard-%d.bin".formatted(shard);
+    }
+}

@@ -1,0 +1,235 @@
+package dev.tuvalu.table.memory;
+
+import static com.google.common.base.Preconditions.checkNotNull;
+
+import dev.tuvalu.core.data.KeyBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the rows of a block of keys, possibly in different tables. Each dependent memory access is a separate short
+ * loop over the block, without branches on the loaded data, so the processor overlaps the cache misses of many keys.
+ * Java has no prefetch instruction, and a load that misses stays in the reorder buffer, so the loops that miss do
+ * nothing else. Not thread-safe.
+ */
+public final class KeyLookup {
+    public interface BlockAction {
+        void processBlock(int start, int count);
+    }
+
+    /** Enough keys to keep all miss buffers busy, and few enough for their rows to stay in the caches and the TLB. */
+    public static final int BLOCK_SIZE = 256;
+    /** Keys with longer probe sequences are looked up one at a time. */
+    private static final int MAX_PROBE_ROUNDS = 8;
+
+    /** Each key may add the row of a second matching tag after the block's own entries. */
+    private static final int MAX_CANDIDATES = 2 * BLOCK_SIZE;
+
+    private static final IndexDescriptors NO_DESCRIPTORS = new IndexDescriptors(1);
+
+    private final long[] hashes = new long[MAX_CANDIDATES];
+    private final int[] shards = new int[MAX_CANDIDATES];
+    private final long[] descriptors = new long[BLOCK_SIZE];
+    /** The offsets of the keys whose next bucket must be probed. */
+    private final int[] pendingOffsets = new int[BLOCK_SIZE];
+    /** The row index of each key's first matching tag, or a negative number. */
+    private final int[] rowIndexes = new int[MAX_CANDIDATES];
+
+    private final int[] positions = new int[MAX_CANDIDATES];
+    private final int[] pageEntries = new int[MAX_CANDIDATES];
+
+    /** The address of each key's current bucket, and later of its row. */
+    private final long[] addresses = new long[MAX_CANDIDATES];
+
+    private final long[] insertionAddresses = new long[BLOCK_SIZE];
+
+    /** Also keeps the descriptors allocated while they are loaded by address. */
+    private IndexDescriptors[] descriptorTables = new IndexDescriptors[0];
+
+    private long[][] pageTables = new long[0][];
+    private int candidateCount;
+
+    /** Receives the prefetching loads, which the compiler would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
+
+    public static void forEachBlock(int totalCount, BlockAction action) {
+        for (int start = 0; start < totalCount; start += BLOCK_SIZE) {
+            action.processBlock(start, Math.min(BLOCK_SIZE, totalCount - start));
+        }
+    }
+
+    /**
+     * Looks up {@code count} keys from {@code start} on. The getters take an offset from {@code start}. A key whose
+     * shard has no store is absent. There is at least one store, and all have the same layout.
+     */
+    public void findRows(@Nullable RowStore[] storesByShard, RowFormat format, KeyBatch keys, int start, int count) {
+        RowPages anyPages = collectTables(storesByShard);
+        locateBuckets(keys, start, count);
+        prefetchBuckets(count);
+        probeBuckets(count);
+        locateCandidates(anyPages, candidateCount);
+        prefetchRows(addresses, candidateCount, format);
+        verifyCandidates(storesByShard, format, keys, start, count);
+    }
+
+    /** Prefetches the rows that inserting the block's absent keys will allocate. Only the writer may call this. */
+    public void prefetchInsertions(RowStore store, int count) {
+        int absentCount = 0;
+        for (int offset = 0; offset < count; offset++) {
+            if (positions[offset] == RowStore.NO_POSITION) {
+                insertionAddresses[absentCount++] =
+                        store.getAddress(store.selectSegment(hashes[offset]).estimateNextPosition());
+            }
+        }
+        prefetchRows(insertionAddresses, absentCount, store.getFormat());
+    }
+
+    public long getHash(int offset) {
+        return hashes[offset];
+    }
+
+    public int getShard(int offset) {
+        return shards[offset];
+    }
+
+    /** Returns the row's position, or {@link RowStore#NO_POSITION}. */
+    public int getPosition(int offset) {
+        return positions[offset];
+    }
+
+    /** Returns the row's address, or {@link RowFormat#ABSENT_ROW}. */
+    public long getAddress(int offset) {
+        return addresses[offset];
+    }
+
+    /** Copies the references that the loops need for every key, and returns the pages of one of the stores. */
+    private RowPages collectTables(@Nullable RowStore[] storesByShard) {
+        if (pageTables.length != storesByShard.length) {
+            descriptorTables = new IndexDescriptors[storesByShard.length];
+            pageTables = new long[storesByShard.length][];
+        }
+        RowPages pages = null;
+        for (int shard = 0; shard < storesByShard.length; shard++) {
+            RowStore store = storesByShard[shard];
+            if (store == null) {
+                descriptorTables[shard] = NO_DESCRIPTORS;
+                pageTables[shard] = RowPages.NO_PAGES;
+            } else {
+                pages = store.getPages();
+                descriptorTables[shard] = store.getIndexDescriptors();
+                pageTables[shard] = pages.getPageTable();
+            }
+        }
+        return checkNotNull(pages, "storesByShard has no store");
+    }
+
+    private void locateBuckets(KeyBatch keys, int start, int count) {
+        IndexDescriptors[] tables = descriptorTables;
+        for (int offset = 0; offset < count; offset++) {
+            long hash = keys.getHash(start + offset);
+            hashes[offset] = hash;
+            int shard = KeyBatch.selectShard(hash, tables.length);
+            shards[offset] = shard;
+            descriptors[offset] = tables[shard].getAddress(hash);
+        }
+        // No fence is needed: a reader discards its result if the writer has changed any row meanwhile.
+        for (int offset = 0; offset < count; offset++) {
+            descriptors[offset] = NativeMemory.getLong(descriptors[offset]);
+        }
+        for (int offset = 0; offset < count; offset++) {
+            long descriptor = descriptors[offset];
+            addresses[offset] =
+                    SegmentIndex.getBucketAddress(descriptor, SegmentIndex.getHomeBucket(descriptor, hashes[offset]));
+        }
+    }
+
+    private void prefetchBuckets(int count) {
+        int sink = 0;
+        for (int offset = 0; offset < count; offset++) {
+            sink += NativeMemory.getByte(addresses[offset]);
+        }
+        prefetchSink = sink;
+    }
+
+    private void probeBuckets(int count) {
+        candidateCount = count;
+        int pendingCount = 0;
+        for (int offset = 0; offset < count; offset++) {
+            pendingOffsets[pendingCount] = offset;
+            pendingCount += probeBucket(offset);
+        }
+        for (int round = 1; round < MAX_PROBE_ROUNDS && pendingCount > 0; round++) {
+            int remainingCount = 0;
+            for (int index = 0; index < pendingCount; index++) {
+                int offset = pendingOffsets[index];
+                addresses[offset] = SegmentIndex.getNextBucketAddress(descriptors[offset], addresses[offset]);
+                pendingOffsets[remainingCount] = offset;
+                remainingCount += probeBucket(offset);
+            }
+            pendingCount = remainingCount;
+        }
+        // Any row serves as the candidate of an unfinished key: a mismatch leads to a full lookup.
+        for (int index = 0; index < pendingCount; index++) {
+            rowIndexes[pendingOffsets[index]] = 0;
+        }
+    }
+
+    /** Probes a key's current bucket, and returns 1 if its next bucket must be probed too, or else 0. */
+    private int probeBucket(int offset) {
+        long address = addresses[offset];
+        long header = NativeMemory.getLong(address);
+        long slots = SegmentIndex.matchSlots(header, hashes[offset]);
+        int missMask = (int) ((slots - 1) >> 63);
+        rowIndexes[offset] = SegmentIndex.getRowIndex(address, slots) | missMask;
+        long otherSlots = slots & (slots - 1);
+        if (otherSlots != 0) {
+            // The first tag may be another key's. The full lookup that follows then finds this row in the cache.
+            hashes[candidateCount] = hashes[offset];
+            shards[candidateCount] = shards[offset];
+            rowIndexes[candidateCount++] = SegmentIndex.getRowIndex(address, otherSlots);
+        }
+        return (missMask & -SegmentIndex.getOverflowCount(header)) >>> 31;
+    }
+
+    /** The stores share the arithmetic of {@code pages}, and differ only in their page tables. */
+    private void locateCandidates(RowPages pages, int count) {
+        for (int offset = 0; offset < count; offset++) {
+            int rowIndex = rowIndexes[offset];
+            // NO_POSITION has all bits set, and is beyond every page table.
+            int position = pages.getPosition(pages.getSegment(hashes[offset]), rowIndex) | rowIndex >> 31;
+            positions[offset] = position;
+            pageEntries[offset] = pages.getEntry(position);
+        }
+        long[][] tables = pageTables;
+        for (int offset = 0; offset < count; offset++) {
+            addresses[offset] = RowPages.getPage(tables[shards[offset]], pageEntries[offset]);
+        }
+        for (int offset = 0; offset < count; offset++) {
+            addresses[offset] = pages.getAddressInPage(addresses[offset], positions[offset]);
+        }
+    }
+
+    public void prefetchRows(long[] rows, int count, RowFormat format) {
+        int lastByteOffset = format.rowBytes() - 1;
+        int sink = 0;
+        for (int offset = 0; offset < count; offset++) {
+            sink += NativeMemory.getByte(rows[offset]) + NativeMemory.getByte(rows[offset] + lastByteOffset);
+        }
+        prefetchSink = sink;
+    }
+
+    private void verifyCandidates(
+            @Nullable RowStore[] storesByShard, RowFormat format, KeyBatch keys, int start, int count) {
+        for (int offset = 0; offset < count; offset++) {
+            int feature = keys.getFeature(start + offset);
+            long id = keys.getId(start + offset);
+            if (!format.hasKeyWithoutFence(addresses[offset], feature, id) && rowIndexes[offset] >= 0) {
+                RowStore store = storesByShard[shards[offset]];
+                if (store != null) {
+                    positions[offset] = store.findPosition(hashes[offset], feature, id);
+                    addresses[offset] = store.getAddress(positions[offset]);
+                }
+            }
+        }
+    }
+}

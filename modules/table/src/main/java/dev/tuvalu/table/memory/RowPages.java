@@ -1,0 +1,126 @@
+package dev.tuvalu.table.memory;
+
+import dev.tuvalu.table.TableLayout;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+
+/**
+ * Maps row positions to addresses. A <i>run</i> is {@link #ROWS_PER_PAGE} consecutive rows of one segment, and a
+ * <i>page</i> is its memory. The page of a released run stays in the table, for the next run of any segment. One thread writes;
+ * {@link #getAddress} is safe on any thread and for any position.
+ */
+public final class RowPages {
+    private static final int RUN_BITS = 7;
+    public static final int ROWS_PER_PAGE = 1 << RUN_BITS;
+    static final long[] NO_PAGES = {};
+
+    private final TableAllocator allocator;
+    private final int rowBytes;
+    private final int segmentBits;
+    private final int segmentMask;
+    /** The addresses of the released pages, which are zeroed. */
+    private final Deque<Long> releasedPages = new ArrayDeque<>();
+    /** Page addresses at {@code runIndex * segmentCount + segment}; 0 where a segment has no such page. */
+    private volatile long[] pages = NO_PAGES;
+
+    RowPages(TableLayout layout, TableAllocator allocator) {
+        this.allocator = allocator;
+        this.rowBytes = layout.getRowBytes();
+        this.segmentBits = Integer.numberOfTrailingZeros(layout.segmentCount());
+        this.segmentMask = layout.segmentCount() - 1;
+    }
+
+    /** Returns the number of runs that {@code rowCount} consecutive rows of one segment take. */
+    public static int countRuns(int rowCount) {
+        return Math.ceilDiv(rowCount, ROWS_PER_PAGE);
+    }
+
+    /** Returns the number of pages, released ones included. Safe on any thread. */
+    public long getPageCount() {
+        return allocator.getAllocatedBytes() / getPageBytes();
+    }
+
+    public int getPosition(int segment, int rowIndex) {
+        return rowIndex << segmentBits | segment;
+    }
+
+    /** Returns the segment of a position or of a key hash; both keep it in their lowest bits. */
+    public int getSegment(long positionOrHash) {
+        return (int) positionOrHash & segmentMask;
+    }
+
+    public int getRowIndex(int position) {
+        return position >>> segmentBits;
+    }
+
+    /** Returns the address of a row, or {@link RowFormat#ABSENT_ROW} if its page is not allocated. */
+    long getAddress(int position) {
+        return getAddress(pages, position);
+    }
+
+    public long getAddress(long[] pageTable, int position) {
+        return getAddressInPage(getPage(pageTable, getEntry(position)), position);
+    }
+
+    /** Returns the current page table, which may lack pages that are added later. */
+    public long[] getPageTable() {
+        return pages;
+    }
+
+    /** Returns the index of a position's page in the page table. */
+    int getEntry(int position) {
+        return getPosition(getSegment(position), getRowIndex(position) >>> RUN_BITS);
+    }
+
+    /** Returns a page's address, or 0 if it is not allocated. */
+    static long getPage(long[] pageTable, int entry) {
+        return entry < pageTable.length ? pageTable[entry] : 0;
+    }
+
+    long getAddressInPage(long page, int position) {
+        int rowInPage = getRowIndex(position) & (ROWS_PER_PAGE - 1);
+        return page == 0 ? RowFormat.ABSENT_ROW : page + (long) rowInPage * rowBytes;
+    }
+
+    /** Returns the address of the run that starts at {@code rowIndex}, after allocating its page if that is absent. */
+    public long reserveRun(int segment, int rowIndex) {
+        int position = getPosition(segment, rowIndex);
+        int entry = getEntry(position);
+        if (entry >= pages.length) {
+            pages = Arrays.copyOf(pages, Math.max((entry | segmentMask) + 1, pages.length + pages.length / 4));
+        }
+        if (pages[entry] == 0) {
+            pages[entry] = releasedPages.isEmpty() ? allocator.allocateBlock(getPageBytes()) : releasedPages.pop();
+        }
+        return getAddress(position);
+    }
+
+    /** Sets a segment's rows below {@code rowIndexLimit} to zero. Their pages stay allocated. */
+    void clearRuns(int segment, int rowIndexLimit) {
+        for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex += ROWS_PER_PAGE) {
+            NativeMemory.clearBytes(getAddress(getPosition(segment, rowIndex)), (long) ROWS_PER_PAGE * rowBytes);
+        }
+    }
+
+    /** Releases the zeroed runs that a segment no longer needs after its row index limit fell from {@code previousLimit}. */
+    void releaseRuns(int segment, int rowIndexLimit, int previousLimit) {
+        for (int run = countRuns(rowIndexLimit); run < countRuns(previousLimit); run++) {
+            int entry = getEntry(getPosition(segment, run * ROWS_PER_PAGE));
+            releasedPages.push(pages[entry]);
+            pages[entry] = 0;
+        }
+    }
+
+    void freePages() {
+        long[] freedPages = pages;
+        pages = NO_PAGES;
+        Arrays.stream(freedPages).filter(page -> page != 0).forEach(page -> allocator.freeBlock(page, getPageBytes()));
+        releasedPages.forEach(page -> allocator.freeBlock(page, getPageBytes()));
+        releasedPages.clear();
+    }
+
+    private long getPageBytes() {
+        return (long) ROWS_PER_PAGE * rowBytes;
+    }
+}

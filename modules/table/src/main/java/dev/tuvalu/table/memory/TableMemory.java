@@ -1,0 +1,186 @@
+package dev.tuvalu.table.memory;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.math.LongMath;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.table.TableLayout;
+import dev.tuvalu.table.dormant.DormantDisk;
+import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.dormant.FilterMemory;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pool of off-heap memory that all tables of a process share. Thread-safe.
+ *
+ * <p>Freed blocks are reused, so the resident size follows the largest use. Each {@link BlockKind} has its own slabs,
+ * because pages between the indexes would keep the gaps that growing indexes leave from merging. A block stays mapped until the pool is unreachable, also after {@link #close}: an optimistic reader
+ * may read a freed block and discard the result.
+ */
+public final class TableMemory implements AutoCloseable {
+    public enum BlockKind {
+        PAGE,
+        INDEX,
+        FILTER
+    }
+
+    /** The unused memory of one kind's slabs. */
+    private static final class Region {
+        final FreeExtents freeExtents = new FreeExtents();
+        long nextSlabBytes = Slab.MIN_SIZE_BYTES;
+    }
+
+    private final class Filters implements FilterMemory {
+        @Override
+        public MemorySegment allocateFilter(long sizeBytes) {
+            return NativeMemory.ADDRESS_SPACE.asSlice(
+                    takeBlock(getRegion(BlockKind.FILTER), alignSize(sizeBytes)), sizeBytes);
+        }
+
+        @Override
+        public void freeFilter(MemorySegment filter) {
+            freeBlock(BlockKind.FILTER, filter.address(), alignSize(filter.byteSize()));
+        }
+
+        private static long alignSize(long sizeBytes) {
+            return Math.ceilDiv(sizeBytes, BLOCK_ALIGNMENT) * BLOCK_ALIGNMENT;
+        }
+    }
+
+    private static final int BLOCK_ALIGNMENT = 64;
+    private static final long MAX_SLAB_BYTES = 64 << 20;
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    private final long limitBytes;
+    private final List<Slab> slabs = new CopyOnWriteArrayList<>();
+    private final Region pageRegion = new Region();
+    private final Region indexRegion = new Region();
+    private final Region filterRegion = new Region();
+    private final @Nullable DormantDisk disk;
+    private final AtomicLong hugePageBytes = new AtomicLong();
+    private volatile long usedBytes;
+    private volatile boolean closed;
+
+    /** Creates a pool without a limit. */
+    public TableMemory() {
+        this(0);
+    }
+
+    /** Creates a pool that hands out at most {@code limitBytes}, or any amount if that is 0. */
+    public TableMemory(long limitBytes) {
+        this(limitBytes, null);
+    }
+
+    /** Creates a pool without a limit, whose tables keep their dormant rows on {@code disk}. */
+    public TableMemory(DormantDisk disk) {
+        this(0, disk);
+    }
+
+    private TableMemory(long limitBytes, @Nullable DormantDisk disk) {
+        this.disk = disk;
+        this.limitBytes = limitBytes;
+        List<Slab> slabsToFree = slabs;
+        CLEANER.register(this, () -> slabsToFree.forEach(Slab::freeMemory));
+    }
+
+    public Optional<DormantDisk> getDisk() {
+        return Optional.ofNullable(disk);
+    }
+
+    /** Creates the tier of a new table; null without a disk. */
+    public @Nullable DormantTier createTier(int shard, TableLayout layout) {
+        return disk == null
+                ? null
+                : new DormantTier(shard, layout.segmentCount(), layout.getRowShape(), disk, new Filters());
+    }
+
+    /**
+     * Returns the size of the blocks that open tables hold: their rows, indexes and the summaries of their current files. The
+     * summary of a replaced file is about to be freed, so no copy should be discarded for it.
+     */
+    public long getUsedBytes() {
+        return disk == null ? usedBytes : Math.max(0, usedBytes - disk.getRetiredSummaryBytes());
+    }
+
+    /** Returns the memory that the kernel has confirmed to be in huge pages. The small first slabs are not counted. */
+    public long getHugePageBytes() {
+        return hugePageBytes.get();
+    }
+
+    /** Releases the physical memory and closes every table. The tables' writer threads must have stopped. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        usedBytes = 0;
+        slabs.forEach(Slab::discardContents);
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** Returns the address of a zeroed block. Sizes, and therefore addresses, are multiples of 64. */
+    long allocateBlock(BlockKind kind, long sizeBytes) {
+        long address = takeBlock(getRegion(kind), sizeBytes);
+        NativeMemory.clearBytes(address, sizeBytes);
+        return address;
+    }
+
+    synchronized void freeBlock(BlockKind kind, long address, long sizeBytes) {
+        if (!closed) {
+            getRegion(kind).freeExtents.addRange(address, sizeBytes);
+            usedBytes -= sizeBytes;
+        }
+    }
+
+    private Region getRegion(BlockKind kind) {
+        return switch (kind) {
+            case PAGE -> pageRegion;
+            case INDEX -> indexRegion;
+            case FILTER -> filterRegion;
+        };
+    }
+
+    private synchronized long takeBlock(Region region, long sizeBytes) {
+        checkState(!closed, "TableMemory is closed");
+        if (limitBytes > 0 && usedBytes + sizeBytes > limitBytes) {
+            throw new TuvaluException(
+                    ErrorCode.TOO_LARGE,
+                    ("The model does not fit: tables use %d bytes and need %d more, but table.max_memory is %d bytes."
+                                    + " Add memory, or set table.max_rows")
+                            .formatted(usedBytes, sizeBytes, limitBytes));
+        }
+        long address = region.freeExtents.takeRange(sizeBytes).orElseGet(() -> {
+            addSlab(region, Math.max(region.nextSlabBytes, LongMath.ceilingPowerOfTwo(sizeBytes)));
+            return region.freeExtents.takeRange(sizeBytes).orElseThrow();
+        });
+        usedBytes += sizeBytes;
+        return address;
+    }
+
+    private void addSlab(Region region, long sizeBytes) {
+        Slab slab = Slab.allocateSlab(sizeBytes);
+        slabs.add(slab);
+        if (sizeBytes >= MAX_SLAB_BYTES) {
+            // On a virtual machine, the first touch of a huge page can stall a writer for several milliseconds.
+            ForkJoinPool.commonPool().execute(() -> {
+                try {
+                    hugePageBytes.addAndGet(slab.populatePages());
+                } finally {
+                    Reference.reachabilityFence(this);
+                }
+            });
+        }
+        region.freeExtents.addRange(slab.address(), sizeBytes);
+        region.nextSlabBytes = Math.min(2 * sizeBytes, MAX_SLAB_BYTES);
+    }
+}

@@ -1,0 +1,310 @@
+package dev.tuvalu.table.step;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import dev.tuvalu.api.v1.RowKeys;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.RowValues;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.TableSettings;
+import dev.tuvalu.table.codec.UpdateCodec;
+import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.dormant.RowShape;
+import dev.tuvalu.table.dormant.StoredRows;
+import dev.tuvalu.table.eviction.DormantEdit;
+import dev.tuvalu.table.eviction.DormantInput;
+import dev.tuvalu.table.eviction.EvictionSelector;
+import dev.tuvalu.table.eviction.EvictionSelector.Evictions;
+import dev.tuvalu.table.eviction.MemoryShare;
+import dev.tuvalu.table.eviction.RowLimit;
+import dev.tuvalu.table.eviction.SegmentEvictor;
+import dev.tuvalu.table.eviction.TombstoneSelector;
+import dev.tuvalu.table.memory.IntList;
+import dev.tuvalu.table.memory.KeyLookup;
+import dev.tuvalu.table.memory.RowStore;
+import dev.tuvalu.table.memory.Segment;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * Computes the step of a {@link RowOperation} from a table, without changing the table. Its row column has only keyed rows
+ * and tombstones, so a replica applies it as any other step. Use one encoder per shard, on the table's writer thread.
+ */
+public final class OperationEncoder {
+    /**
+     * One step of an operation.
+     *
+     * @param omittedCount the new rows that did not fit
+     * @param isLast false if the step only deletes a part of the replaced range, so that the operation must be encoded
+     *     again after it
+     * @param relocatesExpiredRow whether the expiry scan needs {@link StepEncoder#grantFullCycle}
+     */
+    public record Result(
+            EncodedStep step, int deletedCount, int omittedCount, boolean isLast, boolean relocatesExpiredRow) {}
+
+    /** Bounds the bytes that the dormant rows of a replaced range add to one step. */
+    private static final int MAX_DROPPED_ROWS_PER_STEP = 1 << 18;
+
+    private final long maxRowCount;
+    private final TombstoneSelector tombstoneSelector;
+    private final EvictionSelector evictionSelector;
+    private final SegmentCompactor compactor;
+    private final KeyLookup lookup = new KeyLookup();
+    private final StepWriter writer;
+    private long memoryCapacity = Long.MAX_VALUE;
+
+    public OperationEncoder(Schema schema, TableSettings settings) {
+        maxRowCount = settings.getMaxShardRows(schema.shardCount());
+        tombstoneSelector = new TombstoneSelector(schema);
+        evictionSelector = new EvictionSelector(tombstoneSelector);
+        compactor = new SegmentCompactor(tombstoneSelector);
+        writer = new StepWriter(UpdateCodec.createCodec(
+                settings.createLayout(schema, true).dimension(),
+                settings.updateEncoding().getBitsPerWeight()));
+    }
+
+    /** See {@link StepEncoder#setMemoryCapacity}. */
+    public void setMemoryCapacity(long memoryCapacity) {
+        this.memoryCapacity = memoryCapacity;
+    }
+
+    /** Encodes the next step of a table without dormant rows. */
+    public Result encodeOperation(
+            ShardTable table, RowOperation operation, long clockMillis, long rowCapacity, RandomGenerator random) {
+        checkArgument(table.getDormantRowCount() == 0, "table has dormant rows, which need a DormantInput");
+        return encodeOperation(table, operation, new DormantInput(), clockMillis, rowCapacity, random);
+    }
+
+    /**
+     * Encodes the step that follows the version of a readable table with optimizer state.
+     *
+     * @param operation a valid operation, whose keys all belong to this shard
+     * @param rowCapacity see {@link StepEncoder#setRowCapacity}
+     */
+    public Result encodeOperation(
+            ShardTable table,
+            RowOperation operation,
+            DormantInput dormantInput,
+            long clockMillis,
+            long rowCapacity,
+            RandomGenerator random) {
+        RowStore store = table.getStore();
+        RowValues rows = operation.getWrittenRows();
+        KeyBatch keys = RowOperations.decodeKeys(rows.getKeys());
+        int[] positions = findPositions(store, keys);
+        var replacedPositions = new IntList();
+        int[] rowIndexes = findLastIndexes(rows.getKeys());
+        Arrays.stream(rowIndexes)
+                .map(index -> positions[index])
+                .filter(position -> position != RowStore.NO_POSITION)
+                .forEach(replacedPositions::addValue);
+        tombstoneSelector.startStep(store, replacedPositions);
+        writer.startStep(positions.length, 0);
+        var edit = new DormantEdit(dormantInput, table.getLayout().segmentCount());
+
+        boolean isLast =
+                !operation.hasReplacedRange() || tombstoneSelector.selectRange(store, operation.getReplacedRange());
+        edit.dropObsoleteRows(keys, MAX_DROPPED_ROWS_PER_STEP);
+        if (!isLast || !dormantInput.isRangeComplete) {
+            return new Result(
+                    finishStep(table, rows, edit, 0, 0, 0, random),
+                    tombstoneSelector.getTombstoneCount() + edit.getDroppedCount(),
+                    0,
+                    /* isLast= */ false,
+                    /* relocatesExpiredRow= */ false);
+        }
+        deleteKeys(table, RowOperations.decodeKeys(operation.getDeletedKeys()), keys, edit);
+        int deletedCount = tombstoneSelector.getTombstoneCount() + edit.getDroppedCount();
+
+        List<Integer> newIndexes = new ArrayList<>();
+        for (int index : rowIndexes) {
+            StoredRows dormantRow = edit.findRow(keys.getHash(index), keys.getFeature(index));
+            if (dormantRow != null) {
+                edit.replaceRow(dormantRow);
+            } else if (positions[index] == RowStore.NO_POSITION) {
+                newIndexes.add(index);
+            }
+        }
+        newIndexes.sort(Comparator.comparingLong(rows::getIdleMillis));
+        List<Integer> crowdedIndexes = listCrowdedRows(table, keys, newIndexes);
+        newIndexes.removeAll(Set.copyOf(crowdedIndexes));
+        boolean allowsEviction = operation.getAllowEviction();
+        int previousTombstoneCount = tombstoneSelector.getTombstoneCount();
+        // A restore that fits must lose no row to a segment's limit.
+        // An oversized restore always has that limit, because the rows of its later segments get later update times.
+        boolean limitsSegments = operation.getRestoreId() == 0
+                ? allowsEviction && SegmentEvictor.isRequired(store, rowCapacity, memoryCapacity)
+                : operation.getExceedsCapacity() && memoryCapacity == Long.MAX_VALUE;
+        IntToLongFunction getNewRank =
+                index -> EvictionSelector.computeRank(clockMillis - rows.getIdleMillis(index), Long.MAX_VALUE);
+        List<Integer> excessIndexes = limitsSegments
+                ? new SegmentEvictor(store, tombstoneSelector, rowCapacity).selectRows(keys, newIndexes, getNewRank)
+                : List.of();
+        int segmentEvictionCount =
+                tombstoneSelector.getTombstoneCount() - previousTombstoneCount + excessIndexes.size();
+        newIndexes.removeAll(Set.copyOf(excessIndexes));
+        var limit = new RowLimit(table.getRowCount(), maxRowCount, rowCapacity);
+        int replacedCount = replacedPositions.getSize() + edit.getUpdatedCount();
+        int newCount = newIndexes.size();
+        int insertedCount = (int) Math.min(
+                newCount,
+                allowsEviction
+                        ? limit.countInsertableRows(replacedCount)
+                        : limit.countFreeRows(tombstoneSelector.getTombstoneCount() + edit.getDroppedCount()));
+        // At equal update times, a written row displaces a stored one.
+        long[] newRanks = newIndexes.subList(0, insertedCount).reversed().stream()
+                .mapToLong(getNewRank::applyAsLong)
+                .toArray();
+        Evictions evictions = allowsEviction
+                ? evictionSelector.selectRows(store, edit, insertedCount, newRanks, limit, random)
+                : new Evictions(0, 0);
+        int evictedCount = evictions.storedCount() + evictions.newCount() + segmentEvictionCount;
+        Set<Integer> unwrittenIndexes = ImmutableSet.copyOf(Iterables.concat(
+                crowdedIndexes, excessIndexes, newIndexes.subList(insertedCount - evictions.newCount(), newCount)));
+        int[] freeCounts = countFreeRows(table);
+        var insertedSegments = new IntList();
+        for (int index : rowIndexes) {
+            if (unwrittenIndexes.contains(index)) {
+                continue;
+            }
+            boolean isResident = positions[index] != RowStore.NO_POSITION;
+            int segment = store.getPages().getSegment(keys.getHash(index));
+            if (isResident || freeCounts[segment]-- > 0) {
+                writer.writeWholeRow(rows, index, isResident);
+                if (!isResident) {
+                    insertedSegments.addValue(segment);
+                }
+            } else {
+                edit.addRow(convertRow(table.getLayout().getRowShape(), rows, index, clockMillis));
+            }
+        }
+        compactor.writeRelocations(store, insertedSegments, Math.min(rowCapacity, memoryCapacity), writer);
+        return new Result(
+                finishStep(
+                        table, rows, edit, insertedCount + excessIndexes.size(), replacedCount, evictedCount, random),
+                deletedCount,
+                newCount - insertedCount + crowdedIndexes.size(),
+                /* isLast= */ true,
+                compactor.relocatesExpiredRow(store, clockMillis));
+    }
+
+    /** Returns those of {@code newIndexes} whose segment is full. A restore fills one segment after another, so no skew is refused. */
+    private List<Integer> listCrowdedRows(ShardTable table, KeyBatch keys, List<Integer> newIndexes) {
+        var space = new SegmentSpace(
+                table,
+                newIndexes.size(),
+                Segment.getMaxRowCount(table.getLayout().segmentCount()),
+                memoryCapacity);
+        IntList tombstones = tombstoneSelector.getSortedTombstones();
+        for (int index = 0; index < tombstones.getSize(); index++) {
+            space.releaseRow(tombstones.getValue(index));
+        }
+        List<Integer> crowdedIndexes = new ArrayList<>();
+        for (int index : newIndexes) {
+            if (!space.acceptsNewRow(keys.getHash(index), space.tryTakeRow(keys.getHash(index)))) {
+                crowdedIndexes.add(index);
+            }
+        }
+        return crowdedIndexes;
+    }
+
+    private void deleteKeys(ShardTable table, KeyBatch deletedKeys, KeyBatch writtenKeys, DormantEdit edit) {
+        Arrays.stream(findPositions(table.getStore(), deletedKeys))
+                .filter(position -> position != RowStore.NO_POSITION)
+                .forEach(tombstoneSelector::selectRow);
+        DormantTier tier = table.getDormantTier();
+        if (tier != null && table.hasUsedDisk()) {
+            edit.deleteKeys(tier, deletedKeys, writtenKeys);
+        }
+    }
+
+    /** Returns how many rows may enter each segment's memory. A restore writes one segment after another, and demotes nothing. */
+    private int[] countFreeRows(ShardTable table) {
+        RowStore store = table.getStore();
+        var share = new MemoryShare(memoryCapacity, table.getLayout().segmentCount());
+        int maxCount = Math.min(
+                Segment.getMaxRowCount(share.segmentCount()),
+                table.getDormantRowCount() == 0 ? share.getPeakCount() : (int) share.getTargetCount());
+        var freeCounts = new int[share.segmentCount()];
+        Arrays.setAll(
+                freeCounts, segment -> maxCount - store.getSegment(segment).getRowCount());
+        IntList tombstones = tombstoneSelector.getSortedTombstones();
+        for (int index = 0; index < tombstones.getSize(); index++) {
+            freeCounts[store.getPages().getSegment(tombstones.getValue(index))]++;
+        }
+        return freeCounts;
+    }
+
+    private static StoredRows convertRow(RowShape shape, RowValues rows, int index, long clockMillis) {
+        var weights = new short[shape.weightCount()];
+        rows.getWeights()
+                .substring(index * weights.length * Short.BYTES, (index + 1) * weights.length * Short.BYTES)
+                .asReadOnlyByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asShortBuffer()
+                .get(weights);
+        return StoredRows.createRow(
+                shape,
+                rows.getKeys().getFeatures().byteAt(index),
+                rows.getKeys().getIds(index),
+                weights,
+                rows.getOptimizerStates(index),
+                rows.getEventCounts(index),
+                clockMillis - rows.getIdleMillis(index));
+    }
+
+    /** Returns the index of each distinct key's last occurrence. */
+    private static int[] findLastIndexes(RowKeys keys) {
+        var indexesByKey = LinkedHashMap.<DormantInput.RowKey, Integer>newLinkedHashMap(keys.getIdsCount());
+        for (int index = 0; index < keys.getIdsCount(); index++) {
+            int feature = keys.getFeatures().byteAt(index);
+            indexesByKey.put(new DormantInput.RowKey(KeyBatch.hashKey(feature, keys.getIds(index)), feature), index);
+        }
+        return Ints.toArray(indexesByKey.values());
+    }
+
+    private EncodedStep finishStep(
+            ShardTable table,
+            RowValues rows,
+            DormantEdit edit,
+            int insertedCount,
+            int updatedCount,
+            int evictedCount,
+            RandomGenerator random) {
+        StepWriter.Columns columns = writer.finishWholeRowStep(
+                table.getLayout(), table.getMinVersion() + 1, tombstoneSelector.getSortedTombstones(), rows);
+        return new EncodedStep(
+                columns.rows(),
+                columns.optimizer(),
+                edit.buildChanges(table.getLayout().getRowBytes(), random),
+                insertedCount,
+                updatedCount,
+                0,
+                evictedCount);
+    }
+
+    private int[] findPositions(RowStore store, KeyBatch keys) {
+        var positions = new int[keys.getSize()];
+        RowStore[] singleStore = {store};
+        KeyLookup.forEachBlock(positions.length, (start, count) -> {
+            lookup.findRows(singleStore, store.getFormat(), keys, start, count);
+            for (int offset = 0; offset < count; offset++) {
+                positions[start + offset] = lookup.getPosition(offset);
+            }
+        });
+        return positions;
+    }
+}
