@@ -7,7 +7,7 @@ shards the same code was as fresh as at the peak, so the rows had to leave memor
 
 ## RocksDB or our own files
 
-I built the paged files first and measured afterwards, which is the wrong order. `scripts/benchmarks/run.sh dormant.StoreBenchmark paged|rocksdb DIRECTORY 512`:
+I built the paged files first and measured afterwards, which is the wrong order. The benchmark was `dormant.StoreBenchmark paged|rocksdb DIRECTORY 512`, which commit 2193a2d8 still has:
 51M rows of 64 B, direct I/O, an otherwise idle four-core VM, three alternating runs. The phases follow each other, so no read competes with a compaction.
 
 | | Paged files | RocksDB 9.9 |

@@ -38,7 +38,7 @@ Lines of whole source files, against the release before the probes. **The aim of
 | Files | Before | Now |
 |---|--:|--:|
 | `DelayMeter`, `SlowNodeDetector`, `WriterQuarantine`, `PeerHealth`, `Reachability`, `TcpStatistics`, `CoordinatorHealthMonitor`, `SlowCoordinators` | 786 | |
-| `FailureDetector`, `ProbeEvidence`, `PeerProber`, `ObserverGraph`, `Probations`, `Symptom` | | 729 |
+| `FailureDetector`, `ProbeEvidence`, `PeerProber`, `ObserverGraph`, `SlowNodeTracker`, `FailureReason` | | 729 |
 | `DiskSampler`, for the trainers' new disks | | 44 |
 | `BookieHealthMonitor`, and `SlowBookieDetector` or `BookieLatencies` | 220 | 245 |
 | `LivenessTracker` | 192 | 208 |

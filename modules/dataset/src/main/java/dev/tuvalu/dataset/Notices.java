@@ -18,7 +18,7 @@ public final class Notices {
         }
     }
 
-    /** @param occurrence describes the location; it is called only for the first of each kind */
+    /** Counts one occurrence. {@code occurrence} describes its location, and is called only for the first of a kind. */
     public void recordOccurrence(String kind, Supplier<String> occurrence) {
         occurrencesByKind.computeIfAbsent(kind, _ -> new Occurrences(occurrence.get())).count++;
     }

@@ -102,7 +102,7 @@ public record TestModel(Schema schema, ModelSettings settings) {
         return random.ints(idCount, 0, rowCount).toArray();
     }
 
-    /** @param rowsByEvent the row indexes by event and feature */
+    /** Converts {@code rowsByEvent}, which has the row indexes by event and feature. */
     public RowIndexes createRowIndexes(int[][][] rowsByEvent) {
         var rowIndexes = new RowIndexes(schema.getFeatureCount(), 0);
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
