@@ -47,6 +47,9 @@ final class NodeCommand extends Subcommand {
     @Option(names = "--machine", paramLabel = "NAME", description = "node.machine: equal for nodes that fail together.")
     private @Nullable String machine;
 
+    @Option(names = "--zone", paramLabel = "NAME", description = "node.zone: the failure domain above the machine.")
+    private @Nullable String zone;
+
     @Option(names = "--data-directory", paramLabel = "D", description = "node.data_directory.")
     private @Nullable String dataDirectory;
 
@@ -88,6 +91,7 @@ final class NodeCommand extends Subcommand {
         flags.put("node.host", host);
         flags.put("node.port", port);
         flags.put("node.machine", machine);
+        flags.put("node.zone", zone);
         flags.put("node.data_directory", dataDirectory);
         flags.put("node.create_cluster", createCluster);
         flags.put("cluster.coordinators", coordinators);

@@ -31,13 +31,19 @@ final class UpCommand extends Subcommand {
     @Option(names = "--replicas", paramLabel = "N", description = "The number of replicas. Default: 2.")
     private @Nullable Integer replicaCount;
 
+    @Option(
+            names = "--zones",
+            paramLabel = "N",
+            description = "Spreads the nodes over 1 to 3 zones, each with every role and at least two storage nodes.")
+    private @Nullable Integer zoneCount;
+
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
     private long timeoutSeconds = LocalCluster.DEFAULT_READY_TIMEOUT.toSeconds();
 
     @Override
     public Integer call() throws IOException {
-        var options =
-                new LocalClusterOptions(basePort, trainerCount, replicaCount, config.getFile(), config.getOverrides());
+        var options = new LocalClusterOptions(
+                basePort, trainerCount, replicaCount, zoneCount, config.getFile(), config.getOverrides());
         ClusterHealth health = LocalCluster.startCluster(
                 directory.getDirectory(), options, Duration.ofSeconds(timeoutSeconds), getOutput()::println);
         List<LocalNode> nodes = directory.openCluster().listNodes();

@@ -31,7 +31,7 @@ final class HealthEvaluator {
 
     private static final int MAX_LISTED_DIFFERENCES = 20;
 
-    record Node(String name, Role role, NodeState state, String url) {}
+    record Node(String name, Role role, NodeState state, String url, String zone) {}
 
     private final ClusterView view;
     private final ClusterRecord record;
@@ -51,7 +51,7 @@ final class HealthEvaluator {
         view.getPlacement().getMembersList().forEach(member -> addMember(member, getState.apply(member)));
         record.getMissingMembersList().forEach(member -> addMember(member, NodeState.MISSING));
         for (StorageStatus.Node node : record.getStorage().getNodesList()) {
-            nodes.add(new Node(node.getName(), Role.STORAGE, NodeState.fromStorageNode(node), ""));
+            nodes.add(new Node(node.getName(), Role.STORAGE, NodeState.fromStorageNode(node), "", node.getZone()));
         }
         if (!controllerError.isEmpty()) {
             messages.put(HealthCause.NO_CONTROLLER, controllerError);
@@ -98,12 +98,13 @@ final class HealthEvaluator {
                         .setRole(EnumNames.formatName(node.role()))
                         .setState(EnumNames.formatName(node.state()))
                         .setUrl(node.url())
+                        .setZone(node.zone())
                         .build())
                 .toList();
     }
 
     private void addMember(Member member, NodeState state) {
-        nodes.add(new Node(member.getName(), member.getRole(), state, member.getUrl()));
+        nodes.add(new Node(member.getName(), member.getRole(), state, member.getUrl(), member.getZone()));
     }
 
     private void checkNodeStates() {

@@ -19,6 +19,7 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.controller.membership.MembershipClient;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.cluster.Zones;
 import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Member;
@@ -60,6 +61,7 @@ record NodeAdmin(
                 Lists.transform(response.getStorage().getNodesList(), StorageStatus.Node::getState));
         return response.setName(context.name())
                 .setRole(EnumNames.formatName(role))
+                .setZone(Zones.readZone(context.config()))
                 .setReady(isReady())
                 .setWritableStorageCount(storageStates.count("writable"))
                 .setReadOnlyStorageCount(storageStates.count("read_only"))
@@ -82,6 +84,7 @@ record NodeAdmin(
                     .setName(member.getName())
                     .setRole(EnumNames.formatName(member.getRole()))
                     .setUrl(member.getUrl())
+                    .setZone(member.getZone())
                     .setReady(member.getReady())
                     .setDraining(member.getDraining())
                     .setScorer(member.getScorer())

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
+import dev.tuvalu.core.cluster.Zones;
 import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
@@ -20,6 +21,7 @@ record NodeSettings(
         String listenHost,
         String publicUrl,
         String machine,
+        String zone,
         List<String> coordinators) {
     private static final ImmutableList<Role> ROLES =
             ImmutableList.of(Role.COORDINATOR, Role.STORAGE, Role.INGEST, Role.TRAINER, Role.REPLICA);
@@ -54,6 +56,7 @@ record NodeSettings(
                 config.getBoolean("node.listen_on_all_addresses") ? "0.0.0.0" : host,
                 config.getString("node.public_url"),
                 machine.isEmpty() ? host : machine,
+                Zones.readZone(config),
                 config.getStringList("cluster.coordinators"));
     }
 
@@ -71,6 +74,7 @@ record NodeSettings(
                 .setAddress(address)
                 .setUrl(role == Role.COORDINATOR ? "" : url)
                 .setMachine(machine)
+                .setZone(zone)
                 .build();
     }
 }

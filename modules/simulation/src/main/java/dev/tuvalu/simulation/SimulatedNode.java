@@ -11,6 +11,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.cluster.Zones;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -41,6 +42,7 @@ public final class SimulatedNode {
     private final SimulatedProcess process;
     private @Nullable NodeServices services;
     private boolean isWarm = true;
+    private String zone = "";
     private Supplier<CompletableFuture<Void>> leaveCluster = () -> completedFuture(null);
     private @Nullable Cluster cluster;
 
@@ -61,6 +63,11 @@ public final class SimulatedNode {
 
     public String getName() {
         return member.getName();
+    }
+
+    /** Returns the {@code node.zone} of the latest start. */
+    public String getZone() {
+        return zone;
     }
 
     public Role getRole() {
@@ -145,7 +152,9 @@ public final class SimulatedNode {
     }
 
     private void startRole(SimulatedProcess started) {
-        var assembler = new RoleAssembler(started.getContext(), member, coordinators);
+        zone = Zones.readZone(started.getContext().config());
+        var assembler = new RoleAssembler(
+                started.getContext(), member.toBuilder().setZone(zone).build(), coordinators);
         cluster = assembler.getCluster();
         leaveCluster = assembler::leaveCluster;
         if (member.getRole() == Role.TRAINER) {

@@ -14,14 +14,22 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code cluster.json}: this record as a JSON object with snake-case names. It lists exactly the nodes
  * that have ever been started.
  *
  * @param directory the directory in which the listed processes were started
+ * @param zoneCount absent in a cluster without zones
  */
-record ClusterFile(int formatVersion, String directory, int basePort, String apiToken, List<LocalNode> nodes) {
+record ClusterFile(
+        int formatVersion,
+        String directory,
+        int basePort,
+        @Nullable Integer zoneCount,
+        String apiToken,
+        List<LocalNode> nodes) {
     static final int FORMAT_VERSION = 1;
 
     private static final JsonMapper JSON = JsonMapper.builder()
@@ -53,7 +61,8 @@ record ClusterFile(int formatVersion, String directory, int basePort, String api
                                 ? node
                                 : node.withoutProcess())
                 .toList();
-        return new ClusterFile(FORMAT_VERSION, stored.directory, stored.basePort, stored.apiToken, nodes);
+        return new ClusterFile(
+                FORMAT_VERSION, stored.directory, stored.basePort, stored.zoneCount, stored.apiToken, nodes);
     }
 
     /** Replaces the file atomically; it is private because it holds the API token. */
@@ -72,11 +81,11 @@ record ClusterFile(int formatVersion, String directory, int basePort, String api
                         nodes.stream().filter(node -> !node.name().equals(added.name())), Stream.of(added))
                 .sorted(Comparator.comparingInt(LocalNode::port))
                 .toList();
-        return new ClusterFile(formatVersion, directory, basePort, apiToken, updated);
+        return new ClusterFile(formatVersion, directory, basePort, zoneCount, apiToken, updated);
     }
 
     ClusterFile withApiToken(String newApiToken) {
-        return new ClusterFile(formatVersion, directory, basePort, newApiToken, nodes);
+        return new ClusterFile(formatVersion, directory, basePort, zoneCount, newApiToken, nodes);
     }
 
     @Override

@@ -50,7 +50,9 @@ final class ClusterStarter {
                 "--base-port is %s, but nodes are running with %s; run \"tuvalu down\" first",
                 basePort,
                 storedBasePort);
-        List<NodeSlot> slots = planSlots(options, nodes);
+        var zones = ZoneLayout.selectLayout(
+                options.zoneCount(), stored.map(ClusterFile::zoneCount).orElse(null));
+        List<NodeSlot> slots = planSlots(options, zones, nodes);
         slots.removeIf(slot -> runningNames.contains(slot.getName()));
 
         StoredConfig.updateConfig(directory, options, stored.isPresent(), !runningNames.isEmpty());
@@ -58,7 +60,7 @@ final class ClusterStarter {
             new CredentialFiles(directory.root()).createFiles();
             Files.write(directory.getCreationMarker(), new byte[0]);
         }
-        launchNodes(slots, basePort, nodes);
+        launchNodes(slots, basePort, zones, nodes);
         return stored.isEmpty();
     }
 
@@ -68,11 +70,16 @@ final class ClusterStarter {
             return false;
         }
         ClusterFile stored = ClusterFile.readFile(directory);
-        launchNodes(List.of(NodeSlot.parseName(node.name())), stored.basePort(), stored.nodes());
+        launchNodes(
+                List.of(NodeSlot.parseName(node.name())),
+                stored.basePort(),
+                new ZoneLayout(stored.zoneCount()),
+                stored.nodes());
         return true;
     }
 
-    private void launchNodes(List<NodeSlot> slots, int basePort, List<LocalNode> knownNodes) throws IOException {
+    private void launchNodes(List<NodeSlot> slots, int basePort, ZoneLayout zones, List<LocalNode> knownNodes)
+            throws IOException {
         DirectoryCopies.isolateCopy(directory);
         Multiset<NodeRole> roles = Stream.concat(
                         slots.stream(), knownNodes.stream().map(node -> NodeSlot.parseName(node.name())))
@@ -85,35 +92,49 @@ final class ClusterStarter {
             launcher.checkPorts(slot);
         }
         var file = new ClusterFile(
-                ClusterFile.FORMAT_VERSION, directory.root().toString(), basePort, launcher.readApiToken(), knownNodes);
+                ClusterFile.FORMAT_VERSION,
+                directory.root().toString(),
+                basePort,
+                zones.zoneCount(),
+                launcher.readApiToken(),
+                knownNodes);
         // An empty data directory does not prove a first start, because it may also be a replaced disk.
         boolean firstStart = Files.exists(directory.getCreationMarker());
         for (NodeSlot slot : slots) {
-            file = file.withNode(launcher.launchNode(slot, firstStart));
+            file = file.withNode(launcher.launchNode(slot, zones.findZone(slot), firstStart));
+            file.writeFile(directory);
+        }
+        if (slots.isEmpty()) {
+            // The zones apply from each node's next start.
             file.writeFile(directory);
         }
     }
 
-    private static List<NodeSlot> planSlots(LocalClusterOptions options, List<LocalNode> nodes) {
+    private static List<NodeSlot> planSlots(LocalClusterOptions options, ZoneLayout zones, List<LocalNode> nodes) {
         List<NodeSlot> slots = new ArrayList<>();
         for (NodeRole role : NodeRole.values()) {
             int storedCount =
                     (int) nodes.stream().filter(node -> node.hasRole(role)).count();
             int count = switch (role) {
-                case TRAINER -> chooseNodeCount(role, "--trainers", options.trainerCount(), storedCount);
-                case REPLICA -> chooseNodeCount(role, "--replicas", options.replicaCount(), storedCount);
-                default -> role.defaultNodeCount;
+                case TRAINER -> chooseNodeCount(role, zones, "--trainers", options.trainerCount(), storedCount);
+                case REPLICA -> chooseNodeCount(role, zones, "--replicas", options.replicaCount(), storedCount);
+                default -> zones.getDefaultNodeCount(role);
             };
             slots.addAll(NodeSlot.listSlots(role, count));
         }
         return slots;
     }
 
-    private static int chooseNodeCount(NodeRole role, String option, @Nullable Integer requested, int storedCount) {
+    private static int chooseNodeCount(
+            NodeRole role, ZoneLayout zones, String option, @Nullable Integer requested, int storedCount) {
         if (requested == null) {
-            return storedCount == 0 ? role.defaultNodeCount : storedCount;
+            int count = storedCount == 0
+                    ? zones.getDefaultNodeCount(role)
+                    : Math.max(storedCount, zones.getMinNodeCount(role));
+            checkRange(option, count, 1, zones.getMaxNodeCount(role));
+            return count;
         }
-        checkRange(option, requested, 1, role.maxNodeCount);
+        checkRange(option, requested, zones.getMinNodeCount(role), zones.getMaxNodeCount(role));
         checkArgument(
                 requested >= storedCount,
                 "%s is %s, but the cluster has %s; \"tuvalu drain\" takes a node out of service",

@@ -14,5 +14,17 @@ public record LocalClusterOptions(
         @Nullable Integer basePort,
         @Nullable Integer trainerCount,
         @Nullable Integer replicaCount,
+        @Nullable Integer zoneCount,
         @Nullable Path configFile,
-        List<String> overrides) {}
+        List<String> overrides) {
+
+    /** Creates options that leave the number of zones as it is. */
+    public LocalClusterOptions(
+            @Nullable Integer basePort,
+            @Nullable Integer trainerCount,
+            @Nullable Integer replicaCount,
+            @Nullable Path configFile,
+            List<String> overrides) {
+        this(basePort, trainerCount, replicaCount, null, configFile, overrides);
+    }
+}

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param pid the node's latest process, which may have exited
  * @param processStart distinguishes that process from a later one with the same pid
  * @param port the first of the node's ports
+ * @param zone the {@code node.zone} of the latest process
  */
 public record LocalNode(
         String name,
@@ -17,7 +18,8 @@ public record LocalNode(
         String processStart,
         int port,
         @Nullable String url,
-        @Nullable String dataDirectory) {
+        @Nullable String dataDirectory,
+        @Nullable String zone) {
     public boolean hasRole(NodeRole expectedRole) {
         return role == expectedRole;
     }
@@ -36,6 +38,6 @@ public record LocalNode(
     }
 
     LocalNode withoutProcess() {
-        return new LocalNode(name, role, pid, "", port, url, dataDirectory);
+        return new LocalNode(name, role, pid, "", port, url, dataDirectory, zone);
     }
 }

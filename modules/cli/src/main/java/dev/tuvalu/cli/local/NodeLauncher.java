@@ -64,7 +64,7 @@ final class NodeLauncher {
     }
 
     /** Starts a process in a session of its own, so that it outlives this command and its terminal. */
-    LocalNode launchNode(NodeSlot slot, boolean firstStart) throws IOException {
+    LocalNode launchNode(NodeSlot slot, @Nullable String zone, boolean firstStart) throws IOException {
         String name = slot.getName();
         int port = slot.getFirstPort(basePort);
         String dataDirectory = slot.role() != NodeRole.INGEST
@@ -72,7 +72,7 @@ final class NodeLauncher {
                                 directory.getDataDirectory().resolve(name))
                         .toString()
                 : null;
-        var builder = new ProcessBuilder(buildCommand(slot, dataDirectory, firstStart))
+        var builder = new ProcessBuilder(buildCommand(slot, zone, dataDirectory, firstStart))
                 .directory(directory.root().toFile())
                 .redirectInput(Redirect.from(Path.of("/dev/null").toFile()))
                 .redirectOutput(rotateOutputFile(name).toFile())
@@ -85,10 +85,11 @@ final class NodeLauncher {
         long pid = builder.start().pid();
         String scheme = security.tls().isPresent() ? "https" : "http";
         String url = slot.role().isStateful() ? null : "%s://%s:%d".formatted(scheme, NodeSlot.HOST, port + 1);
-        return new LocalNode(name, slot.role(), pid, Processes.readProcessStart(pid), port, url, dataDirectory);
+        return new LocalNode(name, slot.role(), pid, Processes.readProcessStart(pid), port, url, dataDirectory, zone);
     }
 
-    private List<String> buildCommand(NodeSlot slot, @Nullable String dataDirectory, boolean firstStart)
+    private List<String> buildCommand(
+            NodeSlot slot, @Nullable String zone, @Nullable String dataDirectory, boolean firstStart)
             throws IOException {
         var command = new ArrayList<>(List.of(
                 "setsid",
@@ -112,6 +113,9 @@ final class NodeLauncher {
                     MoreFiles.listFiles(directory.getDataDirectory()),
                     memory.trainerCount() + memory.replicaCount());
             command.add("--set=%s=%d".formatted(LocalDisk.MAX_DISK_KEY, limitBytes));
+        }
+        if (zone != null) {
+            command.add("--zone=" + zone);
         }
         if (dataDirectory != null) {
             command.add("--data-directory=" + dataDirectory);

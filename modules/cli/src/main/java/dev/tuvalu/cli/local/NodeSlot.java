@@ -10,6 +10,11 @@ import java.util.stream.IntStream;
 record NodeSlot(NodeRole role, int index) {
     static final String HOST = "127.0.0.1";
 
+    /** The nodes that a third zone adds use the end of the trainers' range, so that no other node's port changes. */
+    private static final int EXTRA_STORAGE_PORT_OFFSET = 76;
+
+    private static final int EXTRA_INGEST_PORT_OFFSET = 78;
+
     static List<NodeSlot> listSlots(NodeRole role, int nodeCount) {
         return IntStream.range(0, nodeCount)
                 .mapToObj(index -> new NodeSlot(role, index))
@@ -39,6 +44,10 @@ record NodeSlot(NodeRole role, int index) {
     }
 
     int getFirstPort(int basePort) {
-        return basePort + role.firstPortOffset + index * role.portsPerNode;
+        if (index < role.maxNodeCount) {
+            return basePort + role.firstPortOffset + index * role.portsPerNode;
+        }
+        int extraPortOffset = role == NodeRole.STORAGE ? EXTRA_STORAGE_PORT_OFFSET : EXTRA_INGEST_PORT_OFFSET;
+        return basePort + extraPortOffset + (index - role.maxNodeCount) * role.portsPerNode;
     }
 }

@@ -32,6 +32,7 @@ final class StoredConfig {
             "node.port",
             "node.public_url",
             "node.machine",
+            "node.zone",
             "node.data_directory",
             "node.create_cluster",
             "cluster.coordinators");

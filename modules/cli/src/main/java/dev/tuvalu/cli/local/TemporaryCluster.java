@@ -19,6 +19,7 @@ public record TemporaryCluster(LocalCluster cluster) implements AutoCloseable {
                         basePort,
                         options.trainerCount(),
                         options.replicaCount(),
+                        options.zoneCount(),
                         options.configFile(),
                         options.overrides()),
                 LocalCluster.DEFAULT_READY_TIMEOUT,

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 record NodeStatus(
         String name,
         NodeRole role,
+        @Nullable String zone,
         NodeState state,
         @Nullable Long pid,
         @Nullable String url,
@@ -38,6 +39,7 @@ record NodeStatus(
     static NodeStatus summarizeResponse(
             String name,
             NodeRole role,
+            @Nullable String zone,
             NodeState state,
             @Nullable Long pid,
             @Nullable String url,
@@ -50,6 +52,7 @@ record NodeStatus(
         return new NodeStatus(
                 name,
                 role,
+                zone,
                 state,
                 pid,
                 url,

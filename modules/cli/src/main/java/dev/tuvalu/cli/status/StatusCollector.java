@@ -22,10 +22,11 @@ public final class StatusCollector {
     private record Target(
             String name,
             NodeRole role,
+            @Nullable String zone,
             @Nullable Long pid,
             @Nullable String url) {
         NodeStatus createStatus(NodeState state, StatusResponse response) {
-            return NodeStatus.summarizeResponse(name, role, state, pid, url, response);
+            return NodeStatus.summarizeResponse(name, role, zone, state, pid, url, response);
         }
 
         CompletableFuture<NodeStatus> reportState(NodeState state) {
@@ -64,9 +65,9 @@ public final class StatusCollector {
     private static CompletableFuture<NodeStatus> fetchLocalNode(
             LocalNode node, ClusterHealth health, ClientSettings settings) {
         if (!node.isRunning()) {
-            return new Target(node.name(), node.role(), null, node.url()).reportState(NodeState.STOPPED);
+            return new Target(node.name(), node.role(), node.zone(), null, node.url()).reportState(NodeState.STOPPED);
         }
-        var target = new Target(node.name(), node.role(), node.pid(), node.url());
+        var target = new Target(node.name(), node.role(), node.zone(), node.pid(), node.url());
         if (node.isPaused()) {
             return target.reportState(NodeState.PAUSED);
         }
@@ -85,6 +86,7 @@ public final class StatusCollector {
         var target = new Target(
                 node.getName(),
                 EnumNames.parseName(NodeRole.class, node.getRole()),
+                Strings.emptyToNull(node.getZone()),
                 null,
                 Strings.emptyToNull(node.getUrl()));
         NodeState state = EnumNames.parseName(NodeState.class, node.getState());

@@ -1,6 +1,7 @@
 package dev.tuvalu.cli.status;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import dev.tuvalu.cli.local.NodeRole;
 import dev.tuvalu.monitoring.NodeState;
 import java.util.ArrayList;
@@ -100,7 +101,7 @@ public final class StatusTable {
 
     private static String formatNodes(List<NodeStatus> nodes) {
         List<List<String>> rows = new ArrayList<>();
-        rows.add(List.of("NODE", "STATE", "PID", "SHARDS", "PARTITIONS", "ROWS", "LAG", "URL"));
+        rows.add(List.of("NODE", "STATE", "PID", "SHARDS", "PARTITIONS", "ROWS", "LAG", "URL", "ZONE"));
         for (NodeStatus node : nodes) {
             rows.add(List.of(
                     node.name(),
@@ -110,9 +111,11 @@ public final class StatusTable {
                     formatCount(node.partitionCount()),
                     formatCount(node.rowCount()),
                     formatMillis(node.lagMs()),
-                    Objects.toString(node.url(), "-")));
+                    Objects.toString(node.url(), "-"),
+                    Objects.toString(node.zone(), "-")));
         }
-        return alignColumns(rows);
+        boolean hasZones = nodes.stream().anyMatch(node -> node.zone() != null);
+        return alignColumns(hasZones ? rows : Lists.transform(rows, row -> row.subList(0, row.size() - 1)));
     }
 
     private static long countReadyNodes(List<NodeStatus> nodes) {

@@ -33,9 +33,10 @@ class ClusterFileTest {
                 Processes.readProcessStart(pid),
                 7480,
                 "http://127.0.0.1:7481",
+                null,
                 null);
         directory = new ClusterDirectory(root);
-        file = new ClusterFile(ClusterFile.FORMAT_VERSION, root.toString(), 7400, "token", List.of(node));
+        file = new ClusterFile(ClusterFile.FORMAT_VERSION, root.toString(), 7400, null, "token", List.of(node));
         file.writeFile(directory);
     }
 

@@ -83,6 +83,7 @@ class DirectoryCopiesTest {
                     Processes.readProcessStart(process.pid()),
                     7480,
                     null,
+                    null,
                     null);
             ClusterFile.readFile(original).withNode(node).writeFile(original);
             var renamed = new ClusterDirectory(Files.move(original.root(), root.resolve("renamed")));
@@ -102,7 +103,7 @@ class DirectoryCopiesTest {
     private void createAndCopyCluster(String... overrides) throws IOException {
         StoredConfig.updateConfig(original, createOptions(overrides), false, false);
         new CredentialFiles(original.root()).createFiles();
-        new ClusterFile(ClusterFile.FORMAT_VERSION, original.root().toString(), 7400, "token", List.of())
+        new ClusterFile(ClusterFile.FORMAT_VERSION, original.root().toString(), 7400, null, "token", List.of())
                 .writeFile(original);
         for (Path file : MoreFiles.listFiles(original.root())) {
             Files.copy(file, copy.root().resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);

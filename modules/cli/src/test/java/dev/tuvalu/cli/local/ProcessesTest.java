@@ -22,7 +22,7 @@ class ProcessesTest {
     void startProcess() throws IOException {
         parent = new ProcessBuilder("sh", "-c", "sleep 600 & echo $!; exec sleep 600").start();
         long pid = Long.parseLong(parent.inputReader(UTF_8).readLine());
-        node = new LocalNode("replica-0", NodeRole.REPLICA, pid, Processes.readProcessStart(pid), 0, null, null);
+        node = new LocalNode("replica-0", NodeRole.REPLICA, pid, Processes.readProcessStart(pid), 0, null, null, null);
     }
 
     @AfterEach
@@ -55,7 +55,8 @@ class ProcessesTest {
 
     @Test
     void sendsNoSignalToAnotherProcessWithTheSamePid() throws IOException {
-        var earlierNode = new LocalNode("replica-0", NodeRole.REPLICA, node.pid(), "earlier-boot/1", 0, null, null);
+        var earlierNode =
+                new LocalNode("replica-0", NodeRole.REPLICA, node.pid(), "earlier-boot/1", 0, null, null, null);
 
         Processes.stopNodes(List.of(earlierNode));
 

@@ -78,6 +78,6 @@ class StatusTableTest {
                         .setRowCount(1000)
                         .setLagMs(lagMillis))
                 .build();
-        return NodeStatus.summarizeResponse(name, role, state, null, null, response);
+        return NodeStatus.summarizeResponse(name, role, null, state, null, null, response);
     }
 }

@@ -20,9 +20,9 @@ import java.util.zip.GZIPOutputStream;
 
 /** Converts a plan to the bytes that are stored and sent. The format is specified in {@code controller.proto}. */
 public final class PlanCodec {
-    static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
 
-    /** Version 3 lacks only the start time, version 2 also the changes, and version 1 the whole cluster record. */
+    /** Version 4 lacks the zones, 3 also the start time, 2 also the changes, and 1 the whole cluster record. */
     private static final int MIN_FORMAT_VERSION = 1;
 
     private PlanCodec() {}

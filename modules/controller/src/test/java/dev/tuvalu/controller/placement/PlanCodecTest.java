@@ -35,9 +35,9 @@ final class PlanCodecTest {
     @Test
     void refusesNewerFormat() {
         ByteString bytes = PlanCodec.encodePlan(
-                new Plan(Placement.newBuilder().setFormatVersion(5).build(), List.of()));
+                new Plan(Placement.newBuilder().setFormatVersion(6).build(), List.of()));
 
-        assertThatThrownBy(() -> PlanCodec.decodePlan(bytes)).hasMessageContaining("formatVersion=5, expected 1 to 4");
+        assertThatThrownBy(() -> PlanCodec.decodePlan(bytes)).hasMessageContaining("formatVersion=6, expected 1 to 5");
     }
 
     @Test

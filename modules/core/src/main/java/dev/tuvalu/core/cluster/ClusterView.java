@@ -47,6 +47,12 @@ public final class ClusterView {
         return member != null && member.getSlow();
     }
 
+    /** Returns the zone of a live member, or the empty string. */
+    public String getZone(String name) {
+        Member member = members.get(name);
+        return member == null ? "" : member.getZone();
+    }
+
     public boolean isScorer(String name) {
         Member member = members.get(name);
         return member != null && member.getScorer();

@@ -3,6 +3,7 @@ package dev.tuvalu.storage.common;
 import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigException;
+import dev.tuvalu.core.cluster.Zones;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -12,6 +13,7 @@ public record ServerSettings(
         HostAndPort address,
         boolean listensOnAllAddresses,
         String machine,
+        String zone,
         Path dataDirectory,
         boolean createCluster,
         long minFreeBytes,
@@ -35,6 +37,7 @@ public record ServerSettings(
                 HostAndPort.fromParts(host, config.getInt("node.port")),
                 config.getBoolean("node.listen_on_all_addresses"),
                 machine.isEmpty() ? host : machine,
+                Zones.readZone(config),
                 Path.of(dataDirectory).toAbsolutePath(),
                 config.getBoolean("node.create_cluster"),
                 getBytes(config, "storage.min_free_space", 1 << 20),
