@@ -331,7 +331,7 @@ class ExportedFilesTest {
     @Test
     void readsLabelsFromAParquetStructAndOmitsNullElements() throws IOException {
         assertThat(loadPath(
-                        Path.of("src/test/resources/parquet/nested.parquet")
+                        Path.of("../dataset/src/test/resources/parquet/nested.parquet")
                                 .toAbsolutePath()
                                 .toString(),
                         InputOptions.DEFAULTS))
@@ -359,7 +359,7 @@ class ExportedFilesTest {
     private SendEventsRequest loadFixtures(String... names) throws IOException {
         return loadPaths(
                 Stream.of(names)
-                        .map(name -> Path.of("src/test/resources/parquet", name + ".parquet"))
+                        .map(name -> Path.of("../dataset/src/test/resources/parquet", name + ".parquet"))
                         .toList(),
                 InputOptions.DEFAULTS);
     }
