@@ -60,7 +60,7 @@ public record ModelSettings(
     }
 
     /** Returns the first responsive feature of {@code side}, or -1. */
-    int findResponsiveFeature(Schema schema, Schema.Side side) {
+    public int findResponsiveFeature(Schema schema, Schema.Side side) {
         return IntStream.range(0, features.size())
                 .filter(feature -> schema.getFeature(feature).side() == side
                         && features.get(feature).responsive())

@@ -18,14 +18,12 @@ public final class Scorer {
     private final InputBlock block;
     private final InputOrder order;
     private final ForwardPass forward;
-    private final SkipPenalizer penalizer;
     private final float[][] scores;
 
     public Scorer(Schema schema, ModelSettings settings) {
         block = new InputBlock(schema, settings);
         order = block.getOrder();
         forward = new ForwardPass(block);
-        penalizer = new SkipPenalizer(schema, settings);
         scores = new float[schema.getObjectiveCount()][0];
     }
 
@@ -51,12 +49,6 @@ public final class Scorer {
                 block.setRows(order.getFeature(position), rows, rowIndexes, first, count);
             }
             forward.predictCandidates(network, count, scores, first);
-        }
-        if (penalizer.readPenalties(rows, rowIndexes, 0)) {
-            for (int candidate = 0; candidate < candidateCount; candidate++) {
-                SkipPenalizer.applyPenalty(
-                        scores, candidate, penalizer.findPenalty(network, keys, rowIndexes, candidate));
-            }
         }
         return scores;
     }

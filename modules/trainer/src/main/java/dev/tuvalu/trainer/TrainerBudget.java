@@ -3,7 +3,6 @@ package dev.tuvalu.trainer;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.SkipRuns;
 import dev.tuvalu.model.dense.DenseGradient;
 
 /**
@@ -15,15 +14,9 @@ import dev.tuvalu.model.dense.DenseGradient;
  * @param resendBufferBytes the uncommitted gradients at which a worker pauses
  * @param stallBufferBytes the gradients that a worker keeps for stalled shards
  * @param maxStepRows the changed rows at which a step takes no further gradients
- * @param maxSkipHistoryCount the users whose latest skips an owner keeps
  */
 public record TrainerBudget(
-        int maxBatchEvents,
-        int maxBatchesInFlight,
-        long resendBufferBytes,
-        long stallBufferBytes,
-        long maxStepRows,
-        int maxSkipHistoryCount) {
+        int maxBatchEvents, int maxBatchesInFlight, long resendBufferBytes, long stallBufferBytes, long maxStepRows) {
     private static final int MAX_BATCHES_IN_FLIGHT = 4;
 
     private static final int MAX_BATCH_EVENTS = 8192;
@@ -39,7 +32,6 @@ public record TrainerBudget(
     private static final int HEAP_PER_RESEND_BUFFERS = 24;
     private static final int HEAP_PER_STALL_BUFFERS = 8;
     private static final int HEAP_PER_STEP_BUFFERS = 12;
-    private static final int HEAP_PER_SKIP_HISTORIES = 24;
 
     static TrainerBudget divideHeap(
             long heapBytes,
@@ -64,10 +56,6 @@ public record TrainerBudget(
                 Math.clamp(inFlightStepBytes / eventStepBytes / batchEventCount, 1, MAX_BATCHES_IN_FLIGHT),
                 Math.min(resendBufferBytes, workerHeapBytes / HEAP_PER_RESEND_BUFFERS),
                 workerHeapBytes / HEAP_PER_STALL_BUFFERS,
-                Math.max(1, stepBytes / RequestLimits.computeMaxStepRowBytes(schema)),
-                Math.clamp(
-                        heapBytes / Math.max(1, ownerCount) / HEAP_PER_SKIP_HISTORIES / SkipRuns.HISTORY_BYTES,
-                        1,
-                        Integer.MAX_VALUE));
+                Math.max(1, stepBytes / RequestLimits.computeMaxStepRowBytes(schema)));
     }
 }

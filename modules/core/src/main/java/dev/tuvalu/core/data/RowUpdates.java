@@ -14,23 +14,9 @@ public interface RowUpdates {
      * Computes the change of one row.
      *
      * @param weights holds the row's committed weights at {@code offset}
-     * @param previousEventCount the row's committed event count
-     * @param idleMillis the shard clock's advance since the row's last update; {@code Long.MAX_VALUE} for a new row
      * @param optimizerState the row's 32 bits of optimizer state; 0 for a new row
      * @param update receives the finite amount to add to each weight, in real units
      * @return the new optimizer state
      */
-    int computeUpdate(
-            int index,
-            short[] weights,
-            int offset,
-            long previousEventCount,
-            long idleMillis,
-            int optimizerState,
-            float[] update);
-
-    /** Returns whether the update that {@link #computeUpdate} has computed must not be quantized. */
-    default boolean needsExactUpdate(int index) {
-        return false;
-    }
+    int computeUpdate(int index, short[] weights, int offset, int optimizerState, float[] update);
 }

@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 
 /**
  * The reference for model quality: the same model and optimizers with fp32 weights and gradients, updated after every
- * event. Its distance from {@link Evaluator} is the cost of batching, delay, 16-bit numbers and
- * {@link dev.tuvalu.model.SkipRuns}, which it omits. Rows are on the heap, at about 110 bytes each for 16 dimensions.
+ * event. Its distance from {@link Evaluator} is the cost of batching, delay and 16-bit numbers.
+ * Rows are on the heap, at about 110 bytes each for 16 dimensions.
  */
 public final class SequentialEvaluator {
     private static final int PAGE_ROWS = 1 << 14;

@@ -28,11 +28,6 @@ class SequentialEvaluatorTest {
         assertCloseToReference("table.update_encoding = int2");
     }
 
-    @Test
-    void steppedTrainingWithInt2AndWithoutRunsStaysCloseToTheSequentialReference() {
-        assertCloseToReference("table.update_encoding = int2, features.category.responsive = false");
-    }
-
     private static void assertCloseToReference(String overrides) {
         Config config = ConfigFactory.parseString(overrides).withFallback(ConfigFactory.defaultReference());
         Schema schema = Schema.fromConfig(config);

@@ -132,10 +132,8 @@ public final class DenseOptimizer {
         VectorMath.scaleAndClip(1, MAX_WEIGHT, parameters, 0, parameters, 0, scaleOffset);
         for (int index = 0; index < scalePriors.length; index++) {
             float scale = parameters[scaleOffset + index];
-            // A restored or stored scale can be below its minimum. A jump to the minimum would change every score.
-            float minimum = Math.min(scale, scalePriors[index].minimum());
-            parameters[scaleOffset + index] =
-                    Math.clamp(scale + changes[scaleOffset + index], minimum, ScalePriors.MAX_SCALE);
+            parameters[scaleOffset + index] = Math.clamp(
+                    scale + changes[scaleOffset + index], scalePriors[index].minimum(), ScalePriors.MAX_SCALE);
         }
     }
 

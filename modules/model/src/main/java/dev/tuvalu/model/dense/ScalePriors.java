@@ -3,7 +3,6 @@ package dev.tuvalu.model.dense;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.ModelShape;
-import dev.tuvalu.model.SkipRuns;
 
 /**
  * The initial value, prior variance and bounds of every scale of {@link ModelShape}.
@@ -17,9 +16,6 @@ final class ScalePriors {
 
     /** Above 0, so that a bias keeps learning, and its drift shows {@code RowOptimizer} the updates in flight. */
     private static final float MIN_BIAS_SCALE = 0.05f;
-
-    /** The reaction to a user's latest events grows with the square of the scale. */
-    private static final float MIN_RESPONSIVE_PAIR_SCALE = 1;
 
     /** A clip determines its author and category, so at full scale their pairs add noise; see journal/model.md. */
     private static final float SAME_SIDE_SCALE = 0.25f;
@@ -46,7 +42,7 @@ final class ScalePriors {
             }
             for (int position = 0; position < shape.featureCount(); position++) {
                 for (int earlier = 0; earlier < position; earlier++) {
-                    priors[index++] = createPairPrior(schema, settings, order, earlier, position);
+                    priors[index++] = createPairPrior(schema, order, earlier, position);
                 }
             }
             for (int column = 0; shape.hasDimensionScales() && column < shape.getPaddedDimension(); column++) {
@@ -54,31 +50,18 @@ final class ScalePriors {
                 // agree.
                 int period = Math.min(shape.objectiveCount(), shape.dimension());
                 float initialValue = column % period == objective % period ? 1 : 0;
-                // The noise of runs would lower the scales of the first objective, on which the reaction to them
-                // depends.
-                boolean isResponsive =
-                        objective == 0 && initialValue > 0 && SkipRuns.findUserTable(schema, settings) >= 0;
-                priors[index++] = new Prior(
-                        initialValue, DIMENSION_SCALE_VARIANCE, isResponsive ? MIN_RESPONSIVE_PAIR_SCALE : -MAX_SCALE);
+                priors[index++] = new Prior(initialValue, DIMENSION_SCALE_VARIANCE, -MAX_SCALE);
             }
         }
         return priors;
     }
 
-    private static Prior createPairPrior(
-            Schema schema, ModelSettings settings, InputOrder order, int earlier, int position) {
+    private static Prior createPairPrior(Schema schema, InputOrder order, int earlier, int position) {
         int first = order.getFeature(earlier);
         int second = order.getFeature(position);
         boolean isSameSide = order.isSameSide(earlier, position);
-        float minimum = 0;
-        if (!isSameSide
-                && settings.features().get(first).responsive()
-                && settings.features().get(second).responsive()) {
-            minimum = MIN_RESPONSIVE_PAIR_SCALE;
-        } else if (schema.usesOtherTable(first) || schema.usesOtherTable(second)) {
-            // Shared rows cannot change their sign for one feature alone.
-            minimum = -MAX_SCALE;
-        }
+        // Shared rows cannot change their sign for one feature alone.
+        float minimum = schema.usesOtherTable(first) || schema.usesOtherTable(second) ? -MAX_SCALE : 0;
         float initialValue = isSameSide && order.getRequestFeatureCount() > 0 ? SAME_SIDE_SCALE : 1;
         return new Prior(initialValue, PAIR_SCALE_VARIANCE, minimum);
     }

@@ -7,7 +7,6 @@ import com.typesafe.config.Config;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.SkipPenalizer;
 import dev.tuvalu.model.row.RowQuantizer;
 import dev.tuvalu.table.TableSettings;
 import java.util.ArrayList;
@@ -26,7 +25,6 @@ final class DelayedTrainer implements AutoCloseable {
     private final LocalModel model;
     private final TrainingBatch batch;
     private final RowQuantizer quantizer;
-    private final SkipPenalizer penalizer;
     /** A ring that holds the open step and the {@code delaySteps} uncommitted steps before it. */
     private final PendingStep[] steps;
 
@@ -38,7 +36,6 @@ final class DelayedTrainer implements AutoCloseable {
         model = new LocalModel(schema, settings, TableSettings.fromConfig(config));
         batch = new TrainingBatch(schema, settings);
         quantizer = new RowQuantizer(schema);
-        penalizer = new SkipPenalizer(schema, settings);
         steps = new PendingStep[delaySteps + 1];
         Arrays.setAll(steps, step -> new PendingStep(ArrayListMultimap.create(), new ArrayList<>()));
     }
@@ -47,15 +44,9 @@ final class DelayedTrainer implements AutoCloseable {
     void trainBatch(EventBatch events, PredictionRecorder recorder) {
         batch.prepareEvents(events);
         model.readRows(batch.getKeys(), batch.getRows());
-        float[] penalties = findPenalties();
         quantizer.quantizeRows(batch.getRows(), batch.getKeys().getSize());
         batch.computeGradients(model.getNetwork());
-        batch.recordPredictions((probabilities, labels) -> {
-            for (int event = 0; event < penalties.length; event++) {
-                SkipPenalizer.applyPenalty(probabilities, event, penalties[event]);
-            }
-            recorder.recordPredictions(probabilities, labels);
-        });
+        batch.recordPredictions(recorder);
         for (int shard = 0; shard < shardCount; shard++) {
             ByteString gradients = batch.encodeGradients(shard);
             if (!gradients.isEmpty()) {
@@ -63,18 +54,6 @@ final class DelayedTrainer implements AutoCloseable {
             }
         }
         steps[openStep].denseGradients().add(batch.encodeDenseGradient());
-    }
-
-    /** Returns the penalty that a replica would apply to each event of the batch, so that an evaluation includes its cost. */
-    private float[] findPenalties() {
-        var penalties = new float[batch.getEventCount()];
-        for (int event = 0; event < penalties.length; event++) {
-            if (penalizer.readPenalties(batch.getRows(), batch.getRowIndexes(), event)) {
-                penalties[event] =
-                        penalizer.findPenalty(model.getNetwork(), batch.getKeys(), batch.getRowIndexes(), event);
-            }
-        }
-        return penalties;
     }
 
     /** Opens the step that is {@code stepCount} later, and commits the steps whose delay has passed by then. */

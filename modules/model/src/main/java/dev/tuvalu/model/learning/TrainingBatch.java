@@ -7,7 +7,6 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.SkipRecorder;
 import dev.tuvalu.model.dense.BackwardPass;
 import dev.tuvalu.model.dense.DenseGradient;
 import dev.tuvalu.model.dense.DenseNetwork;
@@ -53,7 +52,6 @@ public final class TrainingBatch {
     private final BatchKeys batchKeys;
     private final KeyBatch keys;
     private final RowIndexes rowIndexes;
-    private final SkipRecorder skipRecorder;
     private final EventLabels labels = new EventLabels();
 
     /** By objective and event. */
@@ -78,7 +76,6 @@ public final class TrainingBatch {
         batchKeys = new BatchKeys(schema);
         keys = batchKeys.getKeys();
         rowIndexes = batchKeys.getRowIndexes();
-        skipRecorder = new SkipRecorder(schema, settings, keys, rowIndexes, rows);
         probabilities = new float[schema.getObjectiveCount()][0];
     }
 
@@ -120,7 +117,7 @@ public final class TrainingBatch {
         return rowIndexes;
     }
 
-    /** Predicts every event as a replica would from the same rows without penalties for skips, and sums the gradients per row. */
+    /** Predicts every event as a replica would from the same rows , and sums the gradients per row. */
     public void computeGradients(DenseNetwork network) {
         sumGradients(network, probabilities);
         if (InitialBiases.canEstimateBiases(network, labels, probabilities.length)) {
@@ -159,20 +156,12 @@ public final class TrainingBatch {
                 inputGradients.addRowGradients(feature, rowIndexes, rowGradients);
             }
         }
-        skipRecorder.recordEvents(network, labels, batchKeys::getShardStart);
     }
 
     /** Returns the input of {@link GradientAccumulator#addGradients}; it is empty when the shard has no keys. */
     public ByteString encodeGradients(int shard) {
         return GradientCodec.encodeRows(
-                keys,
-                rows,
-                rowGradients,
-                skipRecorder.getRecords(shard),
-                embeddingSeeds,
-                isWeighted,
-                getShardStart(shard),
-                getShardStart(shard + 1));
+                keys, rows, rowGradients, embeddingSeeds, isWeighted, getShardStart(shard), getShardStart(shard + 1));
     }
 
     /** Returns an input of {@link dev.tuvalu.model.dense.DenseOptimizer}; it is empty when the batch has no events. */

@@ -14,7 +14,7 @@ import dev.tuvalu.model.math.VectorMath;
  *
  * <p>A row's 32 bits of state hold the evidence (see {@link LearningRate}) of its biases in the upper half and of its
  * embedding in the lower half. Each is an unsigned float with 5 exponent bits and 11 mantissa bits that encodes the
- * evidence plus 2^-7, so that a state of 0 means no evidence. {@code SkipRuns} takes 12 of the bits in a user's row.
+ * evidence plus 2^-7, so that a state of 0 means no evidence.
  *
  * <p>An instance is not thread-safe.
  */

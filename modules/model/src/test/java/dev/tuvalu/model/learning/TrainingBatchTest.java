@@ -166,7 +166,7 @@ class TrainingBatchTest {
 
     private float[] computeUserUpdate() {
         var update = new float[SCHEMA.dimension() + 1];
-        accumulator.computeUpdate(0, new short[update.length], 0, 0, 0, 0, update);
+        accumulator.computeUpdate(0, new short[update.length], 0, 0, update);
         return update;
     }
 }

@@ -169,7 +169,7 @@ public final class StepEncoder {
             lookup.findRows(singleStore, store.getFormat(), updates.getKeys(), start, count);
             for (int from = 0; from < count; from += BLOCK_ROWS) {
                 int to = Math.min(count, from + BLOCK_ROWS);
-                computeUpdates(store.getFormat(), updates, edit, start, from, to, clockMillis);
+                computeUpdates(store.getFormat(), updates, edit, start, from, to);
                 for (int offset = from; offset < to; offset++) {
                     if (lookup.getPosition(offset) != RowStore.NO_POSITION) {
                         updateRow(updates, start + offset, offset - from, lookup.getPosition(offset));
@@ -247,17 +247,13 @@ public final class StepEncoder {
     }
 
     /** Computing and rounding are long dependency chains. In separate loops, the processor overlaps several rows. */
-    private void computeUpdates(
-            RowFormat format, RowUpdates updates, DormantEdit edit, int start, int from, int to, long clockMillis) {
+    private void computeUpdates(RowFormat format, RowUpdates updates, DormantEdit edit, int start, int from, int to) {
         for (int offset = from; offset < to; offset++) {
             int index = start + offset;
             long row = lookup.getAddress(offset);
             short[] weights = blockWeights[offset - from];
-            long eventCount = format.getEventCount(row);
             int previousState = format.getOptimizerState(row);
-            long idleMillis = Long.MAX_VALUE;
             if (row != RowFormat.ABSENT_ROW) {
-                idleMillis = clockMillis - format.getUpdateMillis(row);
                 format.readWeights(row, weights, 0);
                 updatedPositions.addValue(lookup.getPosition(offset));
             } else {
@@ -269,13 +265,10 @@ public final class StepEncoder {
                     updates.initializeRow(index, weights, 0);
                 } else {
                     dormantRow.readWeights(0, weights, 0);
-                    eventCount = dormantRow.getEventCount(0);
                     previousState = dormantRow.getOptimizerState(0);
-                    idleMillis = clockMillis - dormantRow.getUpdateMillis(0);
                 }
             }
-            int optimizerState = updates.computeUpdate(
-                    index, weights, 0, eventCount, idleMillis, previousState, blockUpdates[offset - from]);
+            int optimizerState = updates.computeUpdate(index, weights, 0, previousState, blockUpdates[offset - from]);
             blockOptimizerStates[offset - from] = optimizerState;
             writer.writeOptimizerEntry(index, optimizerState, updates.getEventCount(index));
         }
@@ -286,9 +279,7 @@ public final class StepEncoder {
         short[] weights = blockWeights[blockRow];
         float[] update = blockUpdates[blockRow];
         activationSelector.recordUpdate(index, position);
-        if (encoding == UpdateEncoding.ABSOLUTE
-                || updates.needsExactUpdate(index)
-                || !writer.writeUpdate(index, position, weights, update)) {
+        if (encoding == UpdateEncoding.ABSOLUTE || !writer.writeUpdate(index, position, weights, update)) {
             writer.writeKeyedRow(
                     index, keys.getFeature(index), keys.getId(index), /* isResident= */ true, weights, update);
         }

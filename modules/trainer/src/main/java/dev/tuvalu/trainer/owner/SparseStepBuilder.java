@@ -2,7 +2,6 @@ package dev.tuvalu.trainer.owner;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.OperationState;
-import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.data.RowOperations;
@@ -56,10 +55,7 @@ final class SparseStepBuilder implements StepBuilder {
         this.state = state;
         this.schema = context.getSchema();
         this.loop = loop;
-        this.accumulator = new GradientAccumulator(
-                context.getSchema(),
-                context.modelSettings(),
-                context.computeBudget().maxSkipHistoryCount());
+        this.accumulator = new GradientAccumulator(context.getSchema(), context.modelSettings());
         var tableSettings = TableSettings.fromConfig(context.node().config());
         this.encoder = new StepEncoder(context.getSchema(), tableSettings);
         this.operationEncoder = new OperationEncoder(context.getSchema(), tableSettings);
@@ -86,7 +82,6 @@ final class SparseStepBuilder implements StepBuilder {
     @Override
     public boolean isFull() {
         return accumulator.getRowCount() >= maxRowCount
-                || accumulator.isFull()
                 || DormantLoader.exceedsReadLimit(state.getTable(), accumulator.getKeys());
     }
 
@@ -135,10 +130,6 @@ final class SparseStepBuilder implements StepBuilder {
         var recorder = new DeletionRecorder(schema, state.getDeletions(), step);
         recorder.recordDeletions(operation, loop.getUnixMillis());
         RowOperation filtered = recorder.skipDeletedRows(operation);
-        RowKeys writtenKeys = filtered.getWrittenRows().getKeys();
-        for (int index = 0; index < writtenKeys.getIdsCount(); index++) {
-            accumulator.removeSkipHistory(writtenKeys.getFeatures().byteAt(index), writtenKeys.getIds(index));
-        }
         operationEncoder.setMemoryCapacity(getMemoryCapacity());
         OperationEncoder.Result result = operationEncoder.encodeOperation(
                 state.getTable(),

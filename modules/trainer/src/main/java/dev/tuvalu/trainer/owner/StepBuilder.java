@@ -3,15 +3,12 @@ package dev.tuvalu.trainer.owner;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import com.typesafe.config.Config;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.shard.DenseState;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.trainer.TrainerContext;
-import java.util.HashMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,18 +42,9 @@ interface StepBuilder {
      */
     boolean buildOperationStep(RowOperation operation, Step.Builder step);
 
-    /**
-     * Returns a supplier of the builder for the current settings. A change of other roles' settings keeps the builder,
-     * because it holds the users' skip histories.
-     */
+    /** Returns a supplier of the builder for the current settings. */
     static Supplier<StepBuilder> followSettings(TrainerContext context, ShardCopy copy) {
-        var builderByConfig = new HashMap<Config, StepBuilder>();
-        return context.node().liveConfig().followConfig(config -> {
-            Config trainerConfig =
-                    config.withoutPath("actions").withoutPath("ingest").withoutPath("serving");
-            builderByConfig.keySet().retainAll(Set.of(trainerConfig));
-            return builderByConfig.computeIfAbsent(trainerConfig, _ -> createBuilder(context, copy));
-        });
+        return context.node().liveConfig().followConfig(_ -> createBuilder(context, copy));
     }
 
     static StepBuilder createBuilder(TrainerContext context, ShardCopy copy) {

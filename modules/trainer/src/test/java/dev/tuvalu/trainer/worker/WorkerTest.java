@@ -11,7 +11,6 @@ import dev.tuvalu.core.proto.EventRequest;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.LiveConfig;
 import dev.tuvalu.core.storage.EventEntryCodec;
-import dev.tuvalu.model.SkipRecords;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.model.learning.QualityMonitor;
 import dev.tuvalu.shard.LogPosition;
@@ -148,13 +147,14 @@ class WorkerTest {
     void computesWithChangedModelSettings() {
         serveAbsentRows();
         startAtZero();
-        int initialBytes = trainEvent(1).size();
+        ByteString initialGradients = trainEvent(1);
+        assertThat(trainEvent(2)).isEqualTo(initialGradients);
 
         LiveConfig config = fixture.context.node().liveConfig();
-        config.updateConfig(ConfigFactory.parseString("features.category.responsive = false")
-                .withFallback(config.getConfig()));
+        config.updateConfig(
+                ConfigFactory.parseString("features.category.initial_norm = 1").withFallback(config.getConfig()));
 
-        assertThat(trainEvent(2).size()).isEqualTo(initialBytes - SkipRecords.RECORD_BYTES);
+        assertThat(trainEvent(3)).isNotEqualTo(initialGradients);
     }
 
     private void serveAbsentRows() {
