@@ -7,6 +7,7 @@ import static dev.tuvalu.api.ErrorMessages.quoteValue;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.zip.CRC32C;
 
@@ -20,29 +21,40 @@ import java.util.zip.CRC32C;
  * repeated, by ascending partition:
  *   uint16  partition
  *   int64   offset, positive
+ * optional, the cluster:
+ *   uint16  256
+ *   int64   cluster tag, positive
  * uint32  CRC32C of the preceding bytes
  * </pre>
+ *
+ * The tag has the layout of a partition that no cluster can have, so clients of release 0.2.0 parse and merge it.
  */
 public final class Token {
-    public static final Token EMPTY = new Token(new int[0], new long[0]);
+    /** The cluster tag of a token that does not name its cluster. */
+    public static final long NO_CLUSTER_TAG = 0;
+
+    public static final Token EMPTY = new Token(new int[0], new long[0], NO_CLUSTER_TAG);
 
     private static final byte FORMAT_VERSION = 1;
-    private static final int MAX_PARTITION = 0xFFFF;
+    private static final int MAX_PARTITION = 255;
+    private static final int CLUSTER_TAG_KEY = MAX_PARTITION + 1;
     private static final int ENTRY_BYTES = Short.BYTES + Long.BYTES;
     private static final int OVERHEAD_BYTES = Byte.BYTES + Integer.BYTES;
 
     private final int[] partitions;
     private final long[] offsets;
+    private final long clusterTag;
 
-    private Token(int[] partitions, long[] offsets) {
+    private Token(int[] partitions, long[] offsets, long clusterTag) {
         this.partitions = partitions;
         this.offsets = offsets;
+        this.clusterTag = clusterTag;
     }
 
     /** Returns the token of the events below {@code offset} in one partition. */
     public static Token of(int partition, long offset) {
         checkEntry(partition, offset);
-        return offset == 0 ? EMPTY : new Token(new int[] {partition}, new long[] {offset});
+        return offset == 0 ? EMPTY : new Token(new int[] {partition}, new long[] {offset}, NO_CLUSTER_TAG);
     }
 
     /** Returns the token of the events below {@code offsetsByPartition[p]} in each partition p. */
@@ -57,7 +69,7 @@ public final class Token {
                 offsets[count++] = offsetsByPartition[partition];
             }
         }
-        return new Token(Arrays.copyOf(partitions, count), Arrays.copyOf(offsets, count));
+        return new Token(Arrays.copyOf(partitions, count), Arrays.copyOf(offsets, count), NO_CLUSTER_TAG);
     }
 
     /**
@@ -83,29 +95,50 @@ public final class Token {
         for (int index = 0; index < partitions.length; index++) {
             partitions[index] = buffer.getChar();
             offsets[index] = buffer.getLong();
-            if (offsets[index] <= 0 || (index > 0 && partitions[index] <= partitions[index - 1])) {
+            if (offsets[index] <= 0
+                    || partitions[index] > CLUSTER_TAG_KEY
+                    || (index > 0 && partitions[index] <= partitions[index - 1])) {
                 throw createMalformedError(text, fieldName);
             }
         }
-        return new Token(partitions, offsets);
+        int lastIndex = partitions.length - 1;
+        return lastIndex >= 0 && partitions[lastIndex] == CLUSTER_TAG_KEY
+                ? new Token(Arrays.copyOf(partitions, lastIndex), Arrays.copyOf(offsets, lastIndex), offsets[lastIndex])
+                : new Token(partitions, offsets, NO_CLUSTER_TAG);
     }
 
     /** Returns the text form, which is never the empty string. */
     public String encode() {
-        var buffer = ByteBuffer.allocate(OVERHEAD_BYTES + ENTRY_BYTES * partitions.length);
+        int entryCount = partitions.length + (clusterTag == NO_CLUSTER_TAG ? 0 : 1);
+        var buffer = ByteBuffer.allocate(OVERHEAD_BYTES + ENTRY_BYTES * entryCount);
         buffer.put(FORMAT_VERSION);
         for (int index = 0; index < partitions.length; index++) {
             buffer.putChar((char) partitions[index]).putLong(offsets[index]);
+        }
+        if (clusterTag != NO_CLUSTER_TAG) {
+            buffer.putChar((char) CLUSTER_TAG_KEY).putLong(clusterTag);
         }
         buffer.putInt(computeChecksum(buffer.array(), buffer.position()));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(buffer.array());
     }
 
-    /** Returns the token that covers the events of both tokens. */
+    /** Returns the token that covers the events of both tokens, or {@code other} if they are of different clusters. */
     public Token merge(Token other) {
+        if (clusterTag != other.clusterTag && clusterTag != NO_CLUSTER_TAG && other.clusterTag != NO_CLUSTER_TAG) {
+            return other;
+        }
         var merged = new long[Math.max(getPartitionBound(), other.getPartitionBound())];
         Arrays.setAll(merged, partition -> Math.max(getOffset(partition), other.getOffset(partition)));
-        return ofOffsets(merged);
+        return ofOffsets(merged).withClusterTag(Math.max(clusterTag, other.clusterTag));
+    }
+
+    public long getClusterTag() {
+        return clusterTag;
+    }
+
+    public Token withClusterTag(long newClusterTag) {
+        checkArgument(newClusterTag >= 0, "newClusterTag is %s; expected at least 0", newClusterTag);
+        return new Token(partitions, offsets, newClusterTag);
     }
 
     public boolean isEmpty() {
@@ -141,13 +174,14 @@ public final class Token {
     @Override
     public boolean equals(Object other) {
         return other instanceof Token token
+                && clusterTag == token.clusterTag
                 && Arrays.equals(partitions, token.partitions)
                 && Arrays.equals(offsets, token.offsets);
     }
 
     @Override
     public int hashCode() {
-        return 31 * Arrays.hashCode(partitions) + Arrays.hashCode(offsets);
+        return Objects.hash(Arrays.hashCode(partitions), Arrays.hashCode(offsets), clusterTag);
     }
 
     @Override
@@ -155,6 +189,9 @@ public final class Token {
         var text = new StringJoiner(", ", "Token{", "}");
         for (int index = 0; index < partitions.length; index++) {
             text.add(partitions[index] + "=" + offsets[index]);
+        }
+        if (clusterTag != NO_CLUSTER_TAG) {
+            text.add("clusterTag=" + Long.toHexString(clusterTag));
         }
         return text.toString();
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Size;
@@ -32,6 +34,29 @@ class TokenTest {
             assertThat(merged.getOffset(partition)).isEqualTo(Math.max(first[partition], second[partition]));
         }
         assertThat(Token.parse(merged.encode(), "min_token")).isEqualTo(merged);
+    }
+
+    @Test
+    void encodesTheClusterTagAsAnEntryAfterThePartitions() {
+        Token token = Token.of(3, 812).withClusterTag(7);
+
+        byte[] bytes = Base64.getUrlDecoder().decode(token.encode());
+
+        assertThat(HexFormat.of().formatHex(bytes)).startsWith("01" + "0003000000000000032c" + "01000000000000000007");
+        assertThat(Token.parse(token.encode(), "min_token")).isEqualTo(token);
+        assertThat(Token.parse(Token.EMPTY.withClusterTag(7).encode(), "min_token")
+                        .isEmpty())
+                .isTrue();
+    }
+
+    @Test
+    void mergeKeepsTheClusterTagAndNeverMixesClusters() {
+        Token first = Token.of(0, 5).withClusterTag(7);
+        Token foreign = Token.of(0, 2).withClusterTag(9);
+
+        assertThat(Token.of(1, 3).merge(first))
+                .isEqualTo(Token.ofOffsets(new long[] {5, 3}).withClusterTag(7));
+        assertThat(first.merge(foreign)).isEqualTo(foreign);
     }
 
     @Test

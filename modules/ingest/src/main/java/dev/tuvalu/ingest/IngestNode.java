@@ -18,6 +18,7 @@ import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.cluster.IngestMethods;
+import dev.tuvalu.core.cluster.TokenIssuer;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.NodeReport;
@@ -233,8 +234,10 @@ public final class IngestNode implements IngestService {
         try {
             // The labels in effect arrive with the placement.
             cluster.requireView();
-            previousToken = Token.parse(request.getPreviousToken(), "previous_token");
-            previousToken.validatePartitions(partitions.size(), "previous_token");
+            TokenIssuer issuer = cluster.requireTokenIssuer();
+            previousToken = issuer.parseToken(request.getPreviousToken(), "previous_token")
+                    .orElse(Token.EMPTY);
+            issuer.parseOwnToken(request.getSource().getObservedToken(), "source.observed_token");
         } catch (TuvaluException error) {
             return CompletableFuture.failedFuture(error);
         }
@@ -282,6 +285,11 @@ public final class IngestNode implements IngestService {
     }
 
     private CompletableFuture<TokenResponse> saveSourceUpdate(UpdateSourcesRequest request) {
+        try {
+            cluster.requireTokenIssuer().parseOwnToken(request.getObservedToken(), "observed_token");
+        } catch (TuvaluException error) {
+            return CompletableFuture.failedFuture(error);
+        }
         return callPartitions(index -> routeBatch(
                         deadlines.addDeadline(SourceRequests.encodeUpdate(request, index, partitions.size()))))
                 .thenApply(responses -> responses.stream().anyMatch(AppendBatchResponse::getFenced)
@@ -307,7 +315,7 @@ public final class IngestNode implements IngestService {
     private CompletableFuture<TokenResponse> saveDeletion(DeleteRowsRequest request) {
         return sequencer
                 .sendDeletion(request.getBatchId(), RowOperations.createDeletion(context.schema(), request))
-                .thenApply(IngestNode::createResponse);
+                .thenApply(this::createResponse);
     }
 
     @Override
@@ -324,7 +332,7 @@ public final class IngestNode implements IngestService {
         }
         return sequencer
                 .sendOperation(request.getBatchId(), request.getOperation())
-                .thenApply(IngestNode::createResponse);
+                .thenApply(this::createResponse);
     }
 
     private CompletableFuture<AppendBatchResponse> routeBatch(StoredBatch batch) {
@@ -501,7 +509,7 @@ public final class IngestNode implements IngestService {
                 .selectPartition(partitions.size());
     }
 
-    private static TokenResponse createResponse(Token token, AppendBatchResponse appended) {
+    private TokenResponse createResponse(Token token, AppendBatchResponse appended) {
         TokenResponse.Builder response = createResponse(token).toBuilder();
         if (appended.getSourceOffset() != 0) {
             response.setSourceOffset(appended.getSourceOffset());
@@ -512,7 +520,9 @@ public final class IngestNode implements IngestService {
         return (appended.getRetried() ? response.setRetried(true) : response).build();
     }
 
-    private static TokenResponse createResponse(Token token) {
-        return TokenResponse.newBuilder().setToken(token.encode()).build();
+    private TokenResponse createResponse(Token token) {
+        return TokenResponse.newBuilder()
+                .setToken(cluster.requireTokenIssuer().encodeToken(token))
+                .build();
     }
 }

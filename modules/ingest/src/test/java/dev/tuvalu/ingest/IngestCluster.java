@@ -11,6 +11,7 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.cluster.TokenIssuer;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Placement;
@@ -38,6 +39,10 @@ public final class IngestCluster {
         private void start(SimulatedProcess startedProcess) {
             process = startedProcess;
             cluster = new Cluster(process.getContext().transport());
+            cluster.setTokenIssuer(TokenIssuer.create(
+                    "test",
+                    /* hasUntaggedTokens= */ true,
+                    process.getContext().schema().partitionCount()));
             ingest = new IngestNode(process.getContext(), cluster, gate.wrapStorage(process.getStorage()));
             ingest.start();
         }

@@ -26,6 +26,17 @@ final class PreviousTokenTest {
     }
 
     @Test
+    void ignoresATokenOfAnotherCluster() {
+        cluster.sendBatch(second, findBatch(0, 1, 2));
+
+        Token token = sendAfter(Token.of(1, 1).merge(Token.of(7, 1)).withClusterTag(2));
+
+        assertThat(token.getOffset(1)).isZero();
+        assertThat(token.getClusterTag())
+                .isEqualTo(cluster.awaitToken(first.ingest.createBarrier()).getClusterTag());
+    }
+
+    @Test
     void lowersAnOffsetWhoseLeaderIsPaused() {
         second.process.pause();
         cluster.simulator.schedule(Duration.ofMillis(600), second.process::resume);

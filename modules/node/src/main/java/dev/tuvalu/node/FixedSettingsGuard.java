@@ -84,6 +84,7 @@ public final class FixedSettingsGuard {
         var settings = FixedSettings.newBuilder()
                 .setFormatVersion(StoredSchema.FORMAT_VERSION)
                 .putAllValues(StoredSchema.listFixedValues(context.config()))
+                .setAllTokensTagged(true)
                 .setClusterId(HexFormat.of()
                         .toHexDigits(context.controlLoop().getRandom().nextLong()))
                 .build();

@@ -129,7 +129,7 @@ record NodeAdmin(
                     ErrorCode.INVALID_ARGUMENT,
                     "Node %s is not a trainer and holds no optimizer state".formatted(context.name()));
         }
-        return SnapshotSource.readPart(context, cluster.getView().getPlacement(), requireStore(), request);
+        return SnapshotSource.readPart(context, cluster, requireStore(), request);
     }
 
     @Override

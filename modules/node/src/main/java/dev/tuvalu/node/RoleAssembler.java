@@ -6,6 +6,7 @@ import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.controller.Controller;
 import dev.tuvalu.controller.membership.MembershipClient;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.TokenIssuer;
 import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
@@ -209,6 +210,10 @@ public final class RoleAssembler {
                         settingsCheck,
                         settings -> {
                             transport.bindCluster(settings.getClusterId());
+                            cluster.setTokenIssuer(TokenIssuer.create(
+                                    settings.getClusterId(),
+                                    !settings.getAllTokensTagged(),
+                                    context.schema().partitionCount()));
                             startRole.accept(settings.getClusterId());
                             started.complete(null);
                         },

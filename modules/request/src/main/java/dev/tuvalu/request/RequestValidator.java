@@ -51,7 +51,7 @@ public final class RequestValidator {
             if (request.getCheckOnly()) {
                 throw createInvalidArgument("check_only", "is set; expected a batch without a source");
             }
-            validateToken(request.getSource().getObservedToken(), "source.observed_token");
+            validateTokenSyntax(request.getSource().getObservedToken(), "source.observed_token");
         } else {
             validateBatchId(request.getBatchId());
         }
@@ -63,12 +63,12 @@ public final class RequestValidator {
             ColumnValidator.validateValues(schema.getFeature(feature), columns[feature], eventCount, "event");
         }
         outcomeValidator.validateOutcomes(request, eventCount);
-        validateToken(request.getPreviousToken(), "previous_token");
+        validateTokenSyntax(request.getPreviousToken(), "previous_token");
     }
 
     public void validateSourceUpdate(UpdateSourcesRequest request) {
         validateBatchId(request.getBatchId());
-        validateToken(request.getObservedToken(), "observed_token");
+        validateTokenSyntax(request.getObservedToken(), "observed_token");
         validateCount(
                 "sources", request.getSourcesCount() + request.getRemovedNamesCount(), Limits.MAX_UPDATED_SOURCES);
         for (Source source : request.getSourcesList()) {
@@ -113,7 +113,7 @@ public final class RequestValidator {
     public void validateSnapshotPart(SnapshotPartRequest request) {
         validateRange("shard", Integer.toUnsignedLong(request.getShard()), schema.getDenseShard());
         validateRange("first_segment", Integer.toUnsignedLong(request.getFirstSegment()), Integer.MAX_VALUE);
-        validateToken(request.getMinToken(), "min_token");
+        validateTokenSyntax(request.getMinToken(), "min_token");
     }
 
     public void validateDigest(DigestRequest request) {
@@ -189,11 +189,12 @@ public final class RequestValidator {
     }
 
     private void validateWait(String minToken, int maxWaitMillis) {
-        validateToken(minToken, "min_token");
+        validateTokenSyntax(minToken, "min_token");
         validateRange("max_wait_ms", Integer.toUnsignedLong(maxWaitMillis), Limits.MAX_WAIT_MILLIS);
     }
 
-    private void validateToken(String token, String fieldName) {
-        Token.parse(token, fieldName).validatePartitions(schema.partitionCount(), fieldName);
+    /** A token of another cluster may name other partitions, so the service checks those. */
+    private static void validateTokenSyntax(String token, String fieldName) {
+        Token.parse(token, fieldName);
     }
 }

@@ -52,12 +52,8 @@ public final class ReplicaService implements ScoringService {
 
     @Override
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
-        ReadOptions options = ReadOptions.parseOptions(
-                schema,
-                request.getMinToken(),
-                request.hasMaxWaitMs() ? request.getMaxWaitMs() : null,
-                request.getAllowStale(),
-                false);
+        ReadOptions options = reader.parseOptions(
+                request.getMinToken(), request.hasMaxWaitMs() ? request.getMaxWaitMs() : null, request.getAllowStale());
         RowRead read = pool.acquireRead();
         int idCount = 0;
         for (Column column : request.getColumnsList()) {

@@ -16,6 +16,7 @@ import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.ShardLifecycle;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.KeyRanges;
 import dev.tuvalu.core.data.RowOperations;
@@ -52,8 +53,9 @@ public final class SnapshotSource {
     private SnapshotSource() {}
 
     public static CompletableFuture<SnapshotPart> readPart(
-            NodeContext context, Placement placement, ShardStore store, SnapshotPartRequest request) {
-        Token token = Token.parse(request.getMinToken(), "min_token");
+            NodeContext context, Cluster cluster, ShardStore store, SnapshotPartRequest request) {
+        Token token = cluster.requireTokenIssuer().parseOwnToken(request.getMinToken(), "min_token");
+        Placement placement = cluster.getView().getPlacement();
         Predicate<ShardReadView> reflectsToken = readView -> token.isCoveredBy(readView.watermarks());
         return store.runOnCopy(
                 request.getShard(),

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** One node's latest view of the placement, and calls to other nodes by name. Thread-safe. */
 public final class Cluster {
@@ -28,6 +29,7 @@ public final class Cluster {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Set<String> failedPeers = new ConcurrentSkipListSet<>();
     private volatile ClusterView view = ClusterView.EMPTY;
+    private volatile @Nullable TokenIssuer tokenIssuer;
 
     public Cluster(Transport transport) {
         this.transport = transport;
@@ -46,9 +48,27 @@ public final class Cluster {
     public ClusterView requireView() {
         ClusterView current = view;
         if (current.equals(ClusterView.EMPTY)) {
-            throw new TuvaluException(ErrorCode.UNAVAILABLE, "The node has not joined the cluster yet");
+            throw createNotJoinedError();
         }
         return current;
+    }
+
+    /** Fails with {@code UNAVAILABLE} until the node knows the cluster's ID. */
+    public TokenIssuer requireTokenIssuer() {
+        TokenIssuer issuer = tokenIssuer;
+        if (issuer == null) {
+            throw createNotJoinedError();
+        }
+        return issuer;
+    }
+
+    /** Called once, before the first view. */
+    public void setTokenIssuer(TokenIssuer issuer) {
+        tokenIssuer = issuer;
+    }
+
+    private static TuvaluException createNotJoinedError() {
+        return new TuvaluException(ErrorCode.UNAVAILABLE, "The node has not joined the cluster yet");
     }
 
     /** Replaces the view and runs the listeners. Called on the control loop, with increasing placement versions. */

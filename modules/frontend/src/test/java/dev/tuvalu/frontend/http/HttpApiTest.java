@@ -9,7 +9,6 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Limits;
-import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.client.EventBatchBuilder;
@@ -193,17 +192,6 @@ class HttpApiTest {
         String expanded = body.replace("EVENT", EVENT).replace("CANDIDATE", CANDIDATE);
         assertError(fixture.postJson("/v1/" + operation, expanded), 400, "INVALID_ARGUMENT", expectedMessage);
         assertThat(fixture.node.requests).isEmpty();
-    }
-
-    @Test
-    void refusesTokenOfUnknownPartition() throws Exception {
-        String body = "{'feature': 'user', 'ids': [1], 'min_token': '%s'}"
-                .formatted(Token.of(999, 1).encode());
-        assertError(
-                fixture.postJson("/v1/rows", body),
-                400,
-                "INVALID_ARGUMENT",
-                "min_token: the token names partition 999");
     }
 
     @Test

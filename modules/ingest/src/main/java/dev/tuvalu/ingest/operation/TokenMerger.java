@@ -9,7 +9,7 @@ import java.util.function.Function;
 
 /**
  * Merges a batch's offset with its {@code previous_token}, and lowers any offset of that token that lies beyond the end
- * of its log, as in a token of another cluster. Every later token of that user would inherit it, and no replica would
+ * of its log, as in a token from before a repair that lost entries. Every later token of that user would inherit it, and no replica would
  * reflect them. A leader is called only for an offset above the highest committed one that this node has seen.
  * Without that leader, either offset could be wrong, so the call fails. Thread-safe.
  */

@@ -14,18 +14,12 @@ public final class PublicRows {
     private PublicRows() {}
 
     /** Starts {@code read} for the IDs of a validated request. */
-    public static void beginRead(RowRead read, RowsRequest request, NodeContext context, boolean withEventCounts) {
+    public static void beginRead(RowRead read, RowsRequest request, NodeContext context, ReadOptions options) {
         int feature = context.schema().findTable(request.getFeature());
         for (int index = 0; index < request.getIdsCount(); index++) {
             read.getKeys().add(feature, request.getIds(index));
         }
         request.getStringIdsList().forEach(id -> read.getKeys().add(feature, StringIds.hashId(id)));
-        ReadOptions options = ReadOptions.parseOptions(
-                context.schema(),
-                request.getMinToken(),
-                request.hasMaxWaitMs() ? request.getMaxWaitMs() : null,
-                request.getAllowStale(),
-                withEventCounts);
         read.begin(options, false, context.getNanos());
     }
 

@@ -2,7 +2,7 @@ package dev.tuvalu.shard.read;
 
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.Token;
-import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.cluster.TokenIssuer;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +19,28 @@ public record ReadOptions(
     public static final ReadOptions DEFAULT = new ReadOptions(Token.EMPTY, Duration.ZERO, false, false, false);
     public static final ReadOptions QUANTIZED = new ReadOptions(Token.EMPTY, Duration.ZERO, false, false, true);
 
-    /** Returns the options of a public request, whose {@code max_wait_ms} is null when it is not set. */
-    public static ReadOptions parseOptions(
-            Schema schema,
+    /** No log reaches this offset. */
+    private static final Token UNREACHABLE_TOKEN = Token.of(0, Long.MAX_VALUE);
+
+    /**
+     * Returns the options of a public request, whose {@code max_wait_ms} is null when it is not set. A token of another
+     * cluster is never reflected, so the read does not wait for it.
+     */
+    static ReadOptions parseOptions(
+            TokenIssuer issuer,
             String minToken,
             @Nullable Integer maxWaitMillis,
             boolean allowStale,
             boolean withEventCounts) {
-        Token token = Token.parse(minToken, "min_token");
-        token.validatePartitions(schema.partitionCount(), "min_token");
+        Token token = issuer.parseToken(minToken, "min_token").orElse(null);
+        if (token == null) {
+            return new ReadOptions(UNREACHABLE_TOKEN, Duration.ZERO, allowStale, withEventCounts, false);
+        }
         int waitMillis = token.isEmpty() ? 0 : Objects.requireNonNullElse(maxWaitMillis, Limits.DEFAULT_WAIT_MILLIS);
         return new ReadOptions(token, Duration.ofMillis(waitMillis), allowStale, withEventCounts, false);
+    }
+
+    ReadOptions withoutWait() {
+        return new ReadOptions(minToken, Duration.ZERO, allowStale, withEventCounts, quantized);
     }
 }

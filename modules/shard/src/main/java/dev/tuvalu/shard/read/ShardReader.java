@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reads of a replica or a trainer, under the same rules on both: a shard is read at or above its version floor, from a
@@ -23,6 +24,7 @@ public final class ShardReader implements RowService {
     }
 
     private final NodeContext context;
+    private final Cluster cluster;
     private final ShardStore store;
     private final boolean withEventCounts;
     private final VersionFloors floors;
@@ -39,6 +41,7 @@ public final class ShardReader implements RowService {
             IntFunction<List<String>> peersByShard,
             HeadListener headListener) {
         this.context = context;
+        this.cluster = cluster;
         this.store = store;
         this.withEventCounts = store.hasOptimizerState();
         this.floors = new VersionFloors(context.schema().getDenseShard() + 1);
@@ -55,6 +58,12 @@ public final class ShardReader implements RowService {
         monitor.start();
     }
 
+    /** Returns the options of a public request, whose {@code max_wait_ms} is null when it is not set. */
+    public ReadOptions parseOptions(String minToken, @Nullable Integer maxWaitMillis, boolean allowStale) {
+        return ReadOptions.parseOptions(
+                cluster.requireTokenIssuer(), minToken, maxWaitMillis, allowStale, withEventCounts);
+    }
+
     /** Performs a read that has begun, and returns the response that {@code buildResponse} makes of it. */
     public <T> CompletableFuture<T> readRows(RowRead read, Supplier<T> buildResponse) {
         return collector.readRows(read, buildResponse);
@@ -67,7 +76,9 @@ public final class ShardReader implements RowService {
 
     private CompletableFuture<RowsResponse> getRowsOnce(RowsRequest request) {
         var read = new RowRead(context.schema());
-        PublicRows.beginRead(read, request, context, withEventCounts);
+        ReadOptions options = parseOptions(
+                request.getMinToken(), request.hasMaxWaitMs() ? request.getMaxWaitMs() : null, request.getAllowStale());
+        PublicRows.beginRead(read, request, context, options);
         return readRows(
                 read,
                 () -> PublicRows.buildResponse(read, context.schema())
