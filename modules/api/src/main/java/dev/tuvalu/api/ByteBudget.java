@@ -19,21 +19,33 @@ public final class ByteBudget {
         acquireBytes(byteCount, 0, limitBytes);
     }
 
+    /** Like {@link #acquireBytes(long)}, but returns false if the bytes do not fit. */
+    public boolean tryAcquireBytes(long byteCount) {
+        return tryAcquireBytes(byteCount, 0, limitBytes);
+    }
+
     /**
      * Adds to the {@code heldBytes} of one request, or throws {@code OVERLOADED} if the total would exceed {@code
      * maxUsedBytes}. The budget's only holder may have any size.
      */
     public void acquireBytes(long byteCount, long heldBytes, long maxUsedBytes) {
+        if (!tryAcquireBytes(byteCount, heldBytes, maxUsedBytes)) {
+            throw new TuvaluException(
+                    ErrorCode.OVERLOADED,
+                    "%d bytes are in flight, and %d more would exceed %s (%d); retry after a delay"
+                            .formatted(usedBytes.get(), byteCount, name, limitBytes));
+        }
+    }
+
+    private boolean tryAcquireBytes(long byteCount, long heldBytes, long maxUsedBytes) {
         long previousBytes;
         do {
             previousBytes = usedBytes.get();
             if (previousBytes > heldBytes && previousBytes + byteCount > maxUsedBytes) {
-                throw new TuvaluException(
-                        ErrorCode.OVERLOADED,
-                        "%d bytes are in flight, and %d more would exceed %s (%d); retry after a delay"
-                                .formatted(previousBytes, byteCount, name, limitBytes));
+                return false;
             }
         } while (!usedBytes.compareAndSet(previousBytes, previousBytes + byteCount));
+        return true;
     }
 
     public void releaseBytes(long byteCount) {

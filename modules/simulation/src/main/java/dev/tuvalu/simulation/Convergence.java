@@ -125,7 +125,7 @@ public final class Convergence {
     private void verifyRows(Requests requests, Token token) {
         for (Schema.Feature feature : schema.features()) {
             RowsRequest request = requests.createFullRowsRequest(feature.name())
-                    .setMinToken(token.encode())
+                    .setMinToken(cluster.encodeToken(token))
                     .build();
             var responses = new LinkedHashMap<String, CompletableFuture<RowsResponse>>();
             streamLiveNodes()

@@ -60,10 +60,8 @@ public final class LifecycleTraffic {
     /** Returns the operations of a snapshot that reflects every acknowledged batch, with the dense model last. */
     public CompletableFuture<List<RowOperation>> takeSnapshot() {
         var request = SnapshotPartRequest.newBuilder()
-                .setMinToken(cluster.getHistory()
-                        .getEvents()
-                        .getAcknowledgedBefore(Long.MAX_VALUE)
-                        .encode());
+                .setMinToken(
+                        cluster.encodeToken(cluster.getHistory().getEvents().getAcknowledgedBefore(Long.MAX_VALUE)));
         CompletableFuture<List<RowOperation>> snapshot = CompletableFuture.completedFuture(List.of());
         for (int shard = 0; shard <= cluster.getHistory().getSchema().getDenseShard(); shard++) {
             // Only the invariants use this response.

@@ -4,10 +4,14 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.protobuf.TextFormat;
 import com.typesafe.config.Config;
+import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.cluster.TokenIssuer;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.storage.StoredMessages;
 import dev.tuvalu.node.Configuration;
+import dev.tuvalu.node.proto.FixedSettings;
 import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
@@ -62,6 +66,19 @@ public final class SimulatedCluster {
 
     public Simulator getSimulator() {
         return simulator;
+    }
+
+    /** Encodes a token that was derived from the history, as this cluster's ingest nodes would. */
+    public String encodeToken(Token token) {
+        FixedSettings settings = StoredMessages.parseMessage(
+                "fixed settings",
+                FixedSettings.parser(),
+                simulator.getMetadataStore().getValue("/settings").value());
+        return TokenIssuer.create(
+                        settings.getClusterId(),
+                        !settings.getAllTokensTagged(),
+                        history.getSchema().partitionCount())
+                .encodeToken(token);
     }
 
     public History getHistory() {

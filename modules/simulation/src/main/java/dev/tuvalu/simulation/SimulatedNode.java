@@ -147,7 +147,13 @@ public final class SimulatedNode {
         var result = new CompletableFuture<T>();
         EventLoop loop = process.getContext().controlLoop();
         NodeServices current = requireNonNull(services);
-        loop.execute(() -> loop.onComplete(call.apply(current), result::complete, result::completeExceptionally));
+        loop.execute(() -> {
+            try {
+                loop.onComplete(call.apply(current), result::complete, result::completeExceptionally);
+            } catch (TuvaluException error) {
+                result.completeExceptionally(error);
+            }
+        });
         return result;
     }
 

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import dev.tuvalu.core.storage.StoredMessages;
 import dev.tuvalu.node.proto.FixedSettings;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +62,28 @@ class ClusterIdentityTest {
 
         assertThat(scenario.measureMaxVisibility(scenario.cluster.listNodes(Role.REPLICA), ofSeconds(10)))
                 .isLessThan(ofSeconds(1));
+    }
+
+    @Test
+    void tokenOfAnotherClusterIsNotReflectedAlthoughItsOffsetsAre() {
+        Token ownToken = scenario.sendBatch(1);
+        Token foreignToken = Scenario.startIdle(2, ClusterSpec.DEFAULT).sendBatch(1);
+        scenario.simulator.runFor(ofSeconds(5));
+        SimulatedNode replica = scenario.cluster.getNode("replica-0");
+        Function<Token, Boolean> isReflected = token -> {
+            var request = RowsRequest.newBuilder()
+                    .setFeature("clip")
+                    .addIds(1)
+                    .setMinToken(token.encode())
+                    .build();
+            return scenario.cluster
+                    .awaitResult(replica.callService(services -> services.rows().getRows(request)), Scenario.TIMEOUT)
+                    .getTokenReflected();
+        };
+
+        assertThat(isReflected.apply(foreignToken)).isFalse();
+        assertThat(isReflected.apply(foreignToken.withClusterTag(ownToken.getClusterTag())))
+                .isTrue();
     }
 
     private void replaceClusterExcept(SimulatedNode survivor) {

@@ -5,6 +5,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.core.proto.Role;
@@ -108,6 +110,21 @@ class DiskOverloadTest {
         scenario.simulator.runFor(ofSeconds(6));
 
         assertThat(response).isCompleted();
+    }
+
+    @Test
+    void onlyReplicaReportsItsLateDiskAsAnOverload() {
+        Scenario scenario = startScenario(ClusterSpec.DEFAULT.withReplicas(1));
+        SimulatedNode replica = scenario.cluster.getNode("replica-0");
+        replica.getDisk().limitReadRate(10);
+
+        sendRequests(scenario, List.of(replica), 600, ofSeconds(1));
+        scenario.simulator.runFor(ofSeconds(10));
+
+        assertThat(responses)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .extracting(response -> ((TuvaluException) response.exceptionNow()).getCode())
+                .containsOnly(ErrorCode.OVERLOADED);
     }
 
     private void verifyGoodputAndRecovery(Scenario scenario, List<SimulatedNode> nodes, int diskCount) {

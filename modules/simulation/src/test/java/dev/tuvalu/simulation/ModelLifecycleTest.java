@@ -401,9 +401,7 @@ class ModelLifecycleTest {
     private static float scoreId(Scenario scenario, long id) {
         History history = scenario.cluster.getHistory();
         var request = ScoreRequest.newBuilder()
-                .setMinToken(history.getEvents()
-                        .getAcknowledgedBefore(Long.MAX_VALUE)
-                        .encode())
+                .setMinToken(scenario.cluster.encodeToken(history.getEvents().getAcknowledgedBefore(Long.MAX_VALUE)))
                 .setMaxWaitMs(5000);
         history.getSchema()
                 .features()

@@ -4,14 +4,47 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.proto.Role;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OverloadTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"serving.copies=0", "serving.copies=1"})
+    void requestsBeyondTheLimitOfWaitingReadsAreScoredWithoutTheirToken(String override) {
+        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides(override));
+        SimulatedNode replica = scenario.cluster.getNode("replica-0");
+        scenario.cluster
+                .listNodes(Role.TRAINER)
+                .forEach(node -> node.getProcess().pause());
+        ScoreRequest request = scenario.requests
+                .createFullScoreRequest()
+                .setMinToken(scenario.sendBatch(1).encode())
+                .setMaxWaitMs(5000)
+                .build();
+        var responses = new ArrayList<CompletableFuture<ScoreResponse>>();
+
+        for (int index = 0; index < 4500; index++) {
+            responses.add(scenario.cluster.getClient().scoreCandidates(replica, request));
+            scenario.simulator.runFor(Duration.ofNanos(500_000));
+        }
+        scenario.simulator.runFor(ofSeconds(7));
+
+        assertThat(responses)
+                .allSatisfy(response ->
+                        assertThat(response).isCompletedWithValueMatching(scores -> !scores.getTokenReflected()));
+    }
+
     @Test
     void ingestRefusesAtTheBacklogLimitAndAcceptsAgainOnceItHasDrained() {
         var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT.withOverrides("ingest.max_backlog=8KiB"));

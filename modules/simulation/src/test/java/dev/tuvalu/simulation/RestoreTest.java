@@ -46,6 +46,32 @@ class RestoreTest {
     }
 
     @Test
+    void qualityMetricsForgetTheReplacedModel() throws IOException {
+        var fixture = new LifecycleFixture(directory);
+        Path snapshot = fixture.takeSnapshot();
+        trainInBatches(fixture, 0, 1000);
+        assertThat(listLogLosses(fixture)).isNotEmpty();
+
+        fixture.restoreSnapshot(snapshot);
+
+        assertThat(listLogLosses(fixture)).isEmpty();
+        trainInBatches(fixture, 0, 1000);
+        assertThat(listLogLosses(fixture)).isNotEmpty();
+    }
+
+    private static List<Double> listLogLosses(LifecycleFixture fixture) {
+        return fixture.scenario.cluster.listNodes(Role.TRAINER).stream()
+                .map(node -> node.getProcess()
+                        .getContext()
+                        .metrics()
+                        .get("tuvalu.model.log.loss")
+                        .gauge()
+                        .value())
+                .filter(value -> !value.isNaN())
+                .toList();
+    }
+
+    @Test
     void clusterRestoresItsOwnSnapshotAfterItsCapacityHasFallenBelowItsRowCount() throws IOException {
         var fixture = new LifecycleFixture(directory, "table.max_memory=2000000");
         trainInBatches(fixture, 0, 2000);

@@ -12,8 +12,6 @@ import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.RowService;
 import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.learning.Quality;
-import dev.tuvalu.model.learning.QualityMonitor;
 import dev.tuvalu.shard.DiskFailureMonitor;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardDiskSizes;
@@ -26,15 +24,13 @@ import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.trainer.owner.DeltaLogServer;
 import dev.tuvalu.trainer.owner.Ownership;
 import dev.tuvalu.trainer.owner.TrainerShard;
+import dev.tuvalu.trainer.worker.QualityMetrics;
 import dev.tuvalu.trainer.worker.Worker;
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.Tags;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -42,8 +38,6 @@ import java.util.stream.IntStream;
  * on the control loop; the other methods are thread-safe.
  */
 public final class TrainerNode {
-    private static final long QUALITY_WINDOW_EVENTS = 200_000;
-
     private final TrainerContext context;
     private final NodeContext node;
     private final ShardStore store;
@@ -53,14 +47,14 @@ public final class TrainerNode {
     private final DiskFailureMonitor diskFailures;
     private final StandbyLagMonitor lagMonitor;
     private final ShardReader reader;
-    private final QualityMonitor quality;
+    private final QualityMetrics quality;
     private final Map<Integer, TrainerShard> shards = new ConcurrentSkipListMap<>();
     private final Map<Integer, Worker> workers = new ConcurrentSkipListMap<>();
     private ClusterView appliedView = ClusterView.EMPTY;
 
     public TrainerNode(NodeContext node, Cluster cluster, Storage storage, TableMemory memory) {
         this.node = node;
-        this.quality = new QualityMonitor(node.schema().getObjectiveCount(), QUALITY_WINDOW_EVENTS);
+        this.quality = new QualityMetrics(node.schema());
         this.context = new TrainerContext(
                 node,
                 cluster,
@@ -81,10 +75,7 @@ public final class TrainerNode {
         reader.start();
         StepServer.registerAcceptor(node.transport(), store::findCopy);
         SegmentServer.registerHandler(node, store);
-        registerQualityGauge("tuvalu.model.auc", "AUC", Quality::auc);
-        registerQualityGauge("tuvalu.model.log.loss", "Log loss", Quality::logLoss);
-        registerQualityGauge("tuvalu.model.mean.prediction", "Mean prediction", Quality::meanPrediction);
-        registerQualityGauge("tuvalu.model.positive.ratio", "Share of positive labels", Quality::positiveRate);
+        quality.registerGauges(node.metrics());
         context.cluster().addListener(this::applyPlacement);
     }
 
@@ -173,15 +164,6 @@ public final class TrainerNode {
         return context.listHolders(shard).stream()
                 .filter(holder -> !holder.equals(node.name()))
                 .toList();
-    }
-
-    private void registerQualityGauge(String name, String measure, ToDoubleFunction<Quality> getValue) {
-        List<String> objectives = node.schema().objectives();
-        IntStream.range(0, node.schema().getObjectiveCount())
-                .forEach(objective -> Gauge.builder(name, () -> getValue.applyAsDouble(quality.getQuality(objective)))
-                        .tags(objectives.isEmpty() ? Tags.empty() : Tags.of("objective", objectives.get(objective)))
-                        .description(measure + " of this node's recent events, each predicted before it was trained")
-                        .register(node.metrics()));
     }
 
     private static String getState(TrainerShard shard) {
@@ -275,7 +257,12 @@ public final class TrainerNode {
     private void stopWorker(int partition) {
         Worker worker = workers.remove(partition);
         if (worker != null) {
-            worker.getLoop().execute(worker::stop);
+            worker.getLoop().execute(() -> {
+                worker.stop();
+                if (workers.isEmpty()) {
+                    quality.clear();
+                }
+            });
         }
     }
 }

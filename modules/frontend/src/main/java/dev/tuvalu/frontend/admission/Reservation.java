@@ -40,9 +40,9 @@ public final class Reservation {
         reservedBytes = chargedBytes;
     }
 
-    /** Throws {@code OVERLOADED} if the part of the budget that is kept for small requests is in use. */
-    public void checkSpareCapacity() {
-        budget.acquireBytes(0, reservedBytes, computeLimit(budget.getLimitBytes(), Long.MAX_VALUE));
+    /** Returns whether this request may wait for a token, which leaves a quarter of the budget to those that do not. */
+    public boolean canWait() {
+        return budget.getUsedBytes() - reservedBytes < budget.getLimitBytes() / 4 * 3;
     }
 
     public long getReservedBytes() {

@@ -25,7 +25,8 @@ import java.util.function.Predicate;
  * caller has gone, also on the peers that serve its rows, and long waits never take the capacity of ordinary ones.
  *
  * <p>Only a call that outlasts its first read is a long wait. Together those may hold half of the budget. A limited
- * number of them wait in the service, and the others poll it. Thread-safe.
+ * number of them wait in the service, and the others poll it. A call for whose wait there is no memory gets its
+ * response without the rest of that wait, so a lag of training refuses no request. Thread-safe.
  */
 public final class TokenWaits {
     /** A token is normally reflected well within this time. */
@@ -50,7 +51,7 @@ public final class TokenWaits {
 
     CompletableFuture<ScoreResponse> scoreCandidates(
             ScoringService service, ScoreRequest request, Reservation reservation) {
-        if (request.getMaxWaitMs() <= FIRST_READ_MILLIS || request.getMinToken().isEmpty()) {
+        if (isSingleRead(request.getMinToken(), request.getMaxWaitMs(), reservation)) {
             return service.scoreCandidates(request);
         }
         return new Wait<>(
@@ -63,7 +64,7 @@ public final class TokenWaits {
     }
 
     CompletableFuture<RowsResponse> getRows(RowService service, RowsRequest request, Reservation reservation) {
-        if (request.getMaxWaitMs() <= FIRST_READ_MILLIS || request.getMinToken().isEmpty()) {
+        if (isSingleRead(request.getMinToken(), request.getMaxWaitMs(), reservation)) {
             return service.getRows(request);
         }
         return new Wait<>(
@@ -73,6 +74,10 @@ public final class TokenWaits {
                                 request.toBuilder().setMaxWaitMs(waitMillis).build()),
                         RowsResponse::getTokenReflected)
                 .start();
+    }
+
+    private static boolean isSingleRead(String minToken, int maxWaitMillis, Reservation reservation) {
+        return minToken.isEmpty() || (maxWaitMillis <= FIRST_READ_MILLIS && reservation.canWait());
     }
 
     /** One call, which one thread at a time advances. */
@@ -101,7 +106,9 @@ public final class TokenWaits {
 
         CompletableFuture<R> start() {
             // A burst of waits would otherwise fill the whole budget during their first reads.
-            reservation.checkSpareCapacity();
+            if (!reservation.canWait()) {
+                return read.apply(0);
+            }
             startRead(FIRST_READ_MILLIS, () -> {});
             return result.whenComplete((_, _) -> budget.releaseBytes(chargedBytes));
         }
@@ -127,7 +134,10 @@ public final class TokenWaits {
                 return;
             }
             if (chargedBytes == 0) {
-                budget.acquireBytes(reservation.getReservedBytes());
+                if (!budget.tryAcquireBytes(reservation.getReservedBytes())) {
+                    result.complete(response);
+                    return;
+                }
                 chargedBytes = reservation.getReservedBytes();
             }
             long delayNanos = waitMillis == 0

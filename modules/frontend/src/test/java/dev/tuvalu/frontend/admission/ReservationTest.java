@@ -26,14 +26,12 @@ class ReservationTest {
     }
 
     @Test
-    void theLastEighthOfTheBudgetIsNotSpareCapacity() {
-        for (int index = 0; index < 56; index++) {
-            reserveBytes(Reservation.MAX_SMALL_BYTES).checkSpareCapacity();
+    void requestsThatWaitLeaveAQuarterOfTheBudget() {
+        for (int index = 0; index < 48; index++) {
+            assertThat(reserveBytes(Reservation.MAX_SMALL_BYTES).canWait()).isTrue();
         }
 
-        Reservation next = reserveBytes(Reservation.MIN_BYTES);
-
-        assertThatThrownBy(next::checkSpareCapacity).isInstanceOf(TuvaluException.class);
+        assertThat(reserveBytes(Reservation.MIN_BYTES).canWait()).isFalse();
     }
 
     private Reservation reserveBytes(int byteCount) {

@@ -13,13 +13,17 @@ import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.frontend.FakeNode;
 import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.frontend.ServerFixture;
+import dev.tuvalu.frontend.admission.Reservation;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +100,24 @@ class TokenWaitsTest {
         pendingTokenReflected.complete(true);
         assertThat(calls)
                 .allSatisfy(call -> assertThat(call.join().getTokenReflected()).isTrue());
+    }
+
+    @Test
+    void respondsWithoutTheTokenInsteadOfRefusingWhenLongWaitsExceedTheirMemory() {
+        int maxLongWaitCount = (64 << 20) / Reservation.MIN_BYTES;
+        var calls = Stream.generate(() -> fixture.grpc.getRows(createRequest(PENDING_TOKEN, 60_000)))
+                .limit(3000)
+                .collect(Collectors.toCollection(ArrayList::new));
+        await().atMost(RELEASE_TIMEOUT).until(() -> readCount.get() >= calls.size());
+        while (calls.size() < maxLongWaitCount + 100) {
+            calls.add(fixture.grpc.getRows(createRequest(PENDING_TOKEN, 60_000)));
+        }
+
+        await().atMost(RELEASE_TIMEOUT)
+                .until(() -> calls.stream().filter(Future::isDone).count() >= 100);
+        pendingTokenReflected.complete(true);
+
+        assertThat(calls).extracting(call -> call.join().getTokenReflected()).contains(true, false);
     }
 
     /** Waits as a replica does: until the token is reflected or for max_wait_ms, whether or not the caller remains. */

@@ -8,9 +8,8 @@ import dev.tuvalu.ingest.EventConsumer;
 import dev.tuvalu.ingest.IngestCluster;
 import dev.tuvalu.ingest.IngestCluster.Node;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A client other than {@code TuvaluClient} repeats a batch, without regard to {@code ingest.retry_horizon}. */
+/** A client other than {@code TuvaluClient} repeats a batch without {@code deadline_unix_ms}. */
 final class LateRetryTest {
     private static final SendEventsRequest BATCH = createBatch(0);
 
@@ -19,14 +18,6 @@ final class LateRetryTest {
     @Test
     void logsARetryWithinTheHorizonOnce() {
         assertThat(countCopiesAfterRetry(9000)).isEqualTo(1);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A retry whose fingerprint has expired equals a new batch",
-            withExceptions = AssertionError.class)
-    void logsARetryAfterTheHorizonOnce() {
-        assertThat(countCopiesAfterRetry(30_000)).isEqualTo(1);
     }
 
     private int countCopiesAfterRetry(long delayMillis) {

@@ -1,8 +1,6 @@
 package dev.tuvalu.shard.read;
 
-import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Token;
-import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
@@ -72,18 +70,17 @@ public final class LocalRowReader {
     /**
      * Runs {@code continuation} once the fresh local copies have reached the read's token and minimum versions or the
      * wait has expired: on the calling thread when there is nothing to wait for, and on {@code loop} otherwise. When
-     * too many reads are waiting already, it fails {@code result} with {@code OVERLOADED} instead.
+     * too many reads are waiting already, the read does not wait for its token.
      */
-    public void awaitCopies(RowRead read, EventLoop loop, CompletableFuture<?> result, Runnable continuation) {
+    public void awaitCopies(RowRead read, EventLoop loop, Runnable continuation) {
+        if (waitingReadCount.get() >= MAX_WAITING_READS) {
+            read.endTokenWait();
+        }
         CompletableFuture<Boolean> wait = findWait(read, /* allowLag= */ false);
         if (wait == null) {
             continuation.run();
-        } else if (waitingReadCount.incrementAndGet() > MAX_WAITING_READS) {
-            waitingReadCount.decrementAndGet();
-            result.completeExceptionally(new TuvaluException(
-                    ErrorCode.OVERLOADED,
-                    "More than %d requests are waiting for min_token".formatted(MAX_WAITING_READS)));
         } else {
+            waitingReadCount.incrementAndGet();
             continueAfter(wait, read, /* allowLag= */ false, loop, continuation);
         }
     }

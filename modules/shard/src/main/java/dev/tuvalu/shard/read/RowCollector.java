@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes a node's public reads. Each shard comes from the first of these that can supply it at or above its version
@@ -135,7 +136,7 @@ final class RowCollector {
                 admitPeerRead(read, respond, result);
             }
         };
-        localReader.awaitCopies(read, loop, result, () -> {
+        localReader.awaitCopies(read, loop, () -> {
             if (!tryReadLocally(read, loop, result, continueRead)) {
                 result.completeExceptionally(DiskReads.createRefusal(context.name()));
             }
@@ -175,8 +176,8 @@ final class RowCollector {
     }
 
     private void admitPeerRead(RowRead read, Runnable respond, CompletableFuture<?> result) {
-        Semaphore permits = read.getOptions().maxWait().isZero() ? peerReadPermits : waitingPeerReadPermits;
-        if (!permits.tryAcquire()) {
+        Semaphore permits = acquirePeerReadPermit(read);
+        if (permits == null) {
             result.completeExceptionally(new TuvaluException(
                     ErrorCode.OVERLOADED,
                     "Node %s has too many requests waiting for its peers".formatted(context.name())));
@@ -198,6 +199,17 @@ final class RowCollector {
         });
     }
 
+    /** Returns the source of the permit, or null. Without a permit for a waiting read, it ends the read's wait. */
+    private @Nullable Semaphore acquirePeerReadPermit(RowRead read) {
+        if (read.getOptions().maxWait().isPositive()) {
+            if (waitingPeerReadPermits.tryAcquire()) {
+                return waitingPeerReadPermits;
+            }
+            read.endTokenWait();
+        }
+        return peerReadPermits.tryAcquire() ? peerReadPermits : null;
+    }
+
     private PeerLoop selectPeerLoop() {
         PeerLoop selected = peerLoops.getFirst();
         for (PeerLoop candidate : peerLoops) {
@@ -214,20 +226,30 @@ final class RowCollector {
     private void readFromPeers(PeerLoop peers, RowRead read, Consumer<ErrorCode> finishRead) {
         boolean allowStale = read.getOptions().allowStale();
         callPeers(peers, read, allowStale ? Mode.FRESH_IF_HEALTHY : Mode.FRESH, finishRead, cause -> {
-            Runnable continuation = allowStale
-                    ? () -> callPeers(peers, read, Mode.ANY, finishRead, finishRead)
-                    : () -> finishRead.accept(cause);
+            Consumer<Boolean> continuation = isDiskOverloaded -> {
+                Consumer<ErrorCode> finish =
+                        error -> finishRead.accept(isDiskOverloaded ? ErrorCode.OVERLOADED : error);
+                if (allowStale) {
+                    callPeers(peers, read, Mode.ANY, finish, finish);
+                } else {
+                    finish.accept(cause);
+                }
+            };
             localReader.awaitFallbackCopies(
                     read, allowStale, peers.loop(), () -> readFallbackCopies(read, peers.loop(), continuation));
         });
     }
 
-    private void readFallbackCopies(RowRead read, EventLoop loop, Runnable continuation) {
+    /** Tells {@code continuation} whether the disk has refused the read or has exceeded its timeout. */
+    private void readFallbackCopies(RowRead read, EventLoop loop, Consumer<Boolean> continuation) {
         DiskReads diskReads = localReader.readShards(read, read.getOptions().allowStale());
-        if (diskReads != null && diskReads.tryStartReads(() -> diskReads.finishOnce(continuation))) {
-            loop.schedule(computeTimeout(diskReads.getKeyCount()), () -> diskReads.abandonOnce(continuation));
+        if (diskReads != null
+                && diskReads.tryStartReads(() -> diskReads.finishOnce(() -> continuation.accept(false)))) {
+            loop.schedule(
+                    computeTimeout(diskReads.getKeyCount()),
+                    () -> diskReads.abandonOnce(() -> continuation.accept(true)));
         } else {
-            continuation.run();
+            continuation.accept(diskReads != null);
         }
     }
 
@@ -258,7 +280,8 @@ final class RowCollector {
 
     private TuvaluException createFailure(RowRead read, ErrorCode cause) {
         if (cause == ErrorCode.OVERLOADED) {
-            return new TuvaluException(cause, "The peers that have the rows have too many reads waiting");
+            return new TuvaluException(
+                    cause, "The nodes that have the rows have too many reads waiting for them or for their disks");
         }
         int shard = read.getPendingShards().nextSetBit(0);
         if (!read.getOptions().allowStale() && (cause == ErrorCode.STALE || localReader.hasLaggingCopy(shard))) {

@@ -221,6 +221,11 @@ public final class RowRead {
         resolveShard(shard, pinnedVersions[shard], 0, true);
     }
 
+    /** Accepts copies that do not reflect the token yet, here and on every peer. */
+    void endTokenWait() {
+        options = options.withoutWait();
+    }
+
     /** Returns what is left of {@code limit}, counted from the start of the read. */
     Duration getRemainingWait(Duration limit, long nowNanos) {
         return Duration.ofNanos(Math.max(0, limit.toNanos() - (nowNanos - startNanos)));

@@ -67,7 +67,6 @@ public final class RowServer {
         reader.awaitCopies(
                 read,
                 loop,
-                result,
                 request.getAllowStale()
                         ? () -> reader.awaitFallbackCopies(read, /* allowLag= */ true, loop, readShards)
                         : readShards);

@@ -3,9 +3,11 @@ package dev.tuvalu.trainer.owner;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.shard.LogPosition;
+import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.trainer.owner.PushQueue.QueuedPush;
 import dev.tuvalu.trainer.proto.Push;
 import dev.tuvalu.trainer.proto.PushProgress;
+import dev.tuvalu.trainer.proto.RestoreState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,18 +40,20 @@ final class GradientInbox {
     private final Progress added;
     private Progress committed;
     private long committedVersion;
+    private RestoreState restoreState;
     private boolean throttled;
 
     /** The push of a row operation that follows the drained pushes. No further push is drained before it. */
     private @Nullable QueuedPush dueOperation;
 
-    GradientInbox(EventLoop loop, List<LogPosition> watermarks, long version, long repairTimestamp, long windowBytes) {
+    GradientInbox(EventLoop loop, List<LogPosition> watermarks, Step lastStep, long repairTimestamp, long windowBytes) {
         this.loop = loop;
         this.maxUnreportedBytes = windowBytes / REPORTS_PER_WINDOW;
         this.acceptedPositions = watermarks.toArray(LogPosition[]::new);
         this.committed = new Progress(acceptedPositions.clone(), new long[watermarks.size()]);
         this.added = committed.copyProgress();
-        this.committedVersion = version;
+        this.committedVersion = lastStep.getVersion();
+        this.restoreState = extractRestoreState(lastStep);
         this.repairTimestamp = repairTimestamp;
     }
 
@@ -123,10 +127,16 @@ final class GradientInbox {
         return offsets;
     }
 
-    void recordCommit(Progress progress, long version) {
+    void recordCommit(Progress progress, Step step) {
         committed = progress;
-        committedVersion = version;
-        sendDueReports();
+        committedVersion = step.getVersion();
+        RestoreState previousState = restoreState;
+        restoreState = extractRestoreState(step);
+        if (restoreState.equals(previousState)) {
+            sendDueReports();
+        } else {
+            sessions.forEach(this::reportProgress);
+        }
     }
 
     boolean isThrottled() {
@@ -138,6 +148,13 @@ final class GradientInbox {
             throttled = newThrottled;
             sendDueReports();
         }
+    }
+
+    private static RestoreState extractRestoreState(Step step) {
+        return RestoreState.newBuilder()
+                .setRestoreId(step.getOperationState().getRestoreId())
+                .setIncomplete(step.getOperationState().hasIncompleteRestore())
+                .build();
     }
 
     private void advancePosition(QueuedPush queued) {
@@ -163,6 +180,7 @@ final class GradientInbox {
                 .setCommittedPosition(committed.watermarks()[partition].encodePosition())
                 .setVersion(committedVersion)
                 .setRepairTimestamp(repairTimestamp)
+                .setRestore(restoreState)
                 .setThrottled(throttled);
         session.reportProgress(progress.build(), committed.batchBytes()[partition], loop.getNanos());
     }

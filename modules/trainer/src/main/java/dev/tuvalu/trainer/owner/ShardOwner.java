@@ -112,7 +112,7 @@ final class ShardOwner {
         this.inbox = new GradientInbox(
                 scope,
                 LogPosition.readWatermarks(lastStep, partitionCount),
-                copy.getVersion(),
+                lastStep,
                 writer.getRepairTimestamp(),
                 context.computeBudget().resendBufferBytes());
         this.takeoverWatermarks = inbox.getAddedOffsets();
@@ -310,7 +310,7 @@ final class ShardOwner {
             HeadRead read = headReads.remove();
             read.result().complete(read.version());
         }
-        inbox.recordCommit(progress, step.getVersion());
+        inbox.recordCommit(progress, step);
         throttle.recordStep(step.getVersion(), step.getRows().size());
         checkpointer.recordStep(step.getSerializedSize());
         updateThrottle();

@@ -12,6 +12,7 @@ import dev.tuvalu.shard.read.RowRead;
 import dev.tuvalu.trainer.TrainerBudget;
 import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.proto.Push;
+import dev.tuvalu.trainer.proto.RestoreState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -88,6 +89,11 @@ final class GradientPusher {
             }
         }
         return lowest;
+    }
+
+    /** Returns the state that the dense shard's owner has last reported. */
+    RestoreState getRestoreState() {
+        return channels.getLast().getProgress().getRestore();
     }
 
     /** Requires each shard of {@code read} at the latest version that its owner has reported. */

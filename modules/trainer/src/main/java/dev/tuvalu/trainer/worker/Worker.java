@@ -8,7 +8,6 @@ import dev.tuvalu.core.proto.EventMessage;
 import dev.tuvalu.core.proto.EventRequest;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.Scope;
-import dev.tuvalu.model.learning.QualityMonitor;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.trainer.TrainerContext;
 import java.util.Optional;
@@ -28,7 +27,7 @@ public final class Worker {
     private final int partition;
     private final EventLoop loop;
     private final Scope scope;
-    private final QualityMonitor quality;
+    private final QualityMetrics quality;
     private final Consumer<Worker> onMismatch;
     private final GradientPusher pusher;
     private final StreamClient<EventRequest, EventMessage> events;
@@ -40,7 +39,7 @@ public final class Worker {
             TrainerContext context,
             int partition,
             EventLoop loop,
-            QualityMonitor quality,
+            QualityMetrics quality,
             Consumer<Worker> onMismatch) {
         this.context = context;
         this.partition = partition;
@@ -93,6 +92,7 @@ public final class Worker {
         if (endPosition.isEmpty()) {
             return;
         }
+        quality.observeRestoreState(pusher.getRestoreState());
         if (trainedOffset > endPosition.get().offset()) {
             // Another worker has trained the next entries, which may be truncated by now.
             requestReplacement();
@@ -112,7 +112,7 @@ public final class Worker {
                 partition,
                 pusher.getEndPosition().orElseThrow().offset(),
                 trainedOffset);
-        pipeline = new BatchPipeline(context, events.getAttempt(), feed, pusher, quality);
+        pipeline = new BatchPipeline(context, events.getAttempt(), feed, pusher, quality.getMonitor());
     }
 
     private void retryEvents() {

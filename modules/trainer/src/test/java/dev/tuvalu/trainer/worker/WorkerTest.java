@@ -12,7 +12,6 @@ import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.LiveConfig;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.model.dense.DenseNetwork;
-import dev.tuvalu.model.learning.QualityMonitor;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.ShardMethods;
 import dev.tuvalu.shard.proto.ReadRowsResponse;
@@ -42,7 +41,7 @@ class WorkerTest {
             fixture.context,
             0,
             fixture.context.node().getModelLoops().getFirst(),
-            new QualityMonitor(1),
+            new QualityMetrics(fixture.context.getSchema()),
             replaced::add);
 
     @BeforeEach
