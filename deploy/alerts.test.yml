@@ -11,6 +11,8 @@ tests:
       - { series: 'tuvalu_cluster_members{instance="a", role="coordinator"}', values: 3+0x60 }
       - { series: 'tuvalu_storage_nodes{instance="a", state="writable"}', values: 4+0x60 }
       - { series: 'tuvalu_storage_nodes{instance="a", state="read_only"}', values: 0+0x60 }
+      - { series: 'tuvalu_storage_writable_machines{instance="a"}', values: 4+0x60 }
+      - { series: 'tuvalu_storage_insufficient{instance="a"}', values: 0+0x60 }
       - { series: 'tuvalu_serving_age_seconds{instance="a"}', values: 5+0x60 }
       - { series: 'tuvalu_serving_lag_seconds{instance="a"}', values: 5+0x60 }
       - { series: 'tuvalu_table_memory_bytes{instance="a"}', values: 95+0x60 }
@@ -29,7 +31,8 @@ tests:
       - { series: 'up{job="tuvalu", instance="a"}', values: 0+0x60 }
       - { series: 'tuvalu_node_ready{instance="b"}', values: 0+0x60 }
       - { series: 'tuvalu_cluster_members{instance="a", role="coordinator"}', values: 2+0x60 }
-      - { series: 'tuvalu_storage_nodes{instance="a", state="writable"}', values: 3+0x60 }
+      - { series: 'tuvalu_storage_nodes{instance="a", state="writable"}', values: 4+0x60 }
+      - { series: 'tuvalu_storage_writable_machines{instance="a"}', values: 3+0x60 }
     promql_expr_test:
       - expr: *firing
         eval_time: 15m
@@ -83,7 +86,8 @@ tests:
     interval: 15s
     input_series:
       - { series: 'tuvalu_controller_silence_seconds{instance="a"}', values: 0+15x60 }
-      - { series: 'tuvalu_storage_nodes{instance="a", state="writable"}', values: 2+0x60 }
+      - { series: 'tuvalu_storage_nodes{instance="a", state="writable"}', values: 4+0x60 }
+      - { series: 'tuvalu_storage_insufficient{instance="a"}', values: 1+0x60 }
       - { series: 'tuvalu_storage_nodes{instance="a", state="read_only"}', values: 2+0x60 }
       - { series: 'tuvalu_checkpoints_total{instance="a", result="failed"}', values: 0+5x60 }
     promql_expr_test:

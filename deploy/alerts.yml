@@ -142,17 +142,17 @@ groups:
           summary: "At this rate {{ $labels.storage_node }} becomes read-only within an hour"
           runbook: Full disk
       - alert: TuvaluStorageWithoutSpare
-        expr: max by (job) (tuvalu_storage_nodes{state="writable"}) == 3
+        expr: max by (job) (tuvalu_storage_writable_machines) == 3
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: Only 3 storage nodes accept writes, and every new ledger needs 3
+          summary: Only 3 machines have a writable storage node, and every new ledger needs 3
           runbook: Storage node
       - alert: TuvaluStorageInsufficient
-        expr: max by (job) (tuvalu_storage_nodes{state="writable"}) < 3
+        expr: min by (job) (tuvalu_storage_insufficient) == 1
         labels: { severity: critical }
         annotations:
-          summary: "Only {{ $value }} storage nodes accept writes, so no ledger can be created"
+          summary: The writable storage nodes span too few machines or zones, so no ledger can be created
           runbook: Storage quorum loss
       - alert: TuvaluStorageReadOnly
         expr: max by (job) (tuvalu_storage_nodes{state="read_only"}) > 0

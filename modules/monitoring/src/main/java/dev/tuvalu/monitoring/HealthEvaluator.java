@@ -14,6 +14,7 @@ import dev.tuvalu.core.proto.ClusterRecord;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Problem;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.storage.StorageFindings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,9 +27,6 @@ import java.util.function.Function;
  * failure.
  */
 final class HealthEvaluator {
-    /** Every new ledger needs this many writable storage nodes. */
-    private static final int MIN_WRITABLE_STORAGE_NODES = 3;
-
     private static final int MAX_LISTED_DIFFERENCES = 20;
 
     record Node(String name, Role role, NodeState state, String url, String zone) {}
@@ -58,7 +56,9 @@ final class HealthEvaluator {
         }
         if (view.getPlacement().hasRecord()) {
             checkNodeStates();
-            checkStorageCount();
+            new StorageFindings(record.getStorage())
+                    .describeShortage()
+                    .ifPresent(shortage -> messages.put(HealthCause.STORAGE_INSUFFICIENT, shortage));
             checkRoles();
             checkDrains();
             record.getProblemsList().forEach(this::addProblem);
@@ -116,18 +116,6 @@ final class HealthEvaluator {
             if (state.cause != null && !names.isEmpty()) {
                 messages.put(state.cause, "%s: %s".formatted(state.description, joinNames(names)));
             }
-        }
-    }
-
-    private void checkStorageCount() {
-        List<Node> storageNodes = listNodes(Role.STORAGE);
-        long writableCount =
-                storageNodes.stream().filter(node -> node.state().isReady()).count();
-        if (!storageNodes.isEmpty() && writableCount < MIN_WRITABLE_STORAGE_NODES) {
-            messages.put(
-                    HealthCause.STORAGE_INSUFFICIENT,
-                    "%d of %d storage nodes are writable, and a new ledger needs %d"
-                            .formatted(writableCount, storageNodes.size(), MIN_WRITABLE_STORAGE_NODES));
         }
     }
 

@@ -95,9 +95,13 @@ public final class ProblemDetector {
             for (StorageStatus.Node storageNode : node.getStorage().getNodesList()) {
                 report.getStorageBuilder()
                         .setRepairEpoch(node.getStorage().getRepairEpoch())
+                        .clearExposedZones()
+                        .addAllExposedZones(node.getStorage().getExposedZonesList())
                         .addNodesBuilder()
                         .setName(storageNode.getName())
                         .setState(storageNode.getState())
+                        .setMachine(storageNode.getMachine())
+                        .setZone(storageNode.getZone())
                         .setSlow(storageNode.getSlow());
             }
         }
@@ -185,7 +189,8 @@ public final class ProblemDetector {
         } else if (storage.getUnderReplicatedLedgerCount() > 0) {
             details.put(
                     Problem.Cause.LEDGERS_UNDER_REPLICATED,
-                    "Ledgers that wait for a third copy: " + storage.getUnderReplicatedLedgerCount());
+                    "Ledgers that wait for a third copy, or for one on another machine or in another zone: "
+                            + storage.getUnderReplicatedLedgerCount());
         }
         List<String> lowDisks = storage.getNodesList().stream()
                 .filter(node -> node.hasFreeBytes() && node.getFreeBytes() < LOW_DISK_FACTOR * node.getMinFreeBytes())

@@ -264,6 +264,23 @@ class HealthTest {
     }
 
     @Test
+    void fourStorageNodesOnTwoMachinesAreCritical() {
+        scenario = Scenario.startIdle(ClusterSpec.DEFAULT);
+        var status = StorageStatus.newBuilder();
+        for (int index = 0; index < 4; index++) {
+            status.addNodesBuilder()
+                    .setName("storage-" + index)
+                    .setState("writable")
+                    .setMachine("machine-" + index % 2);
+        }
+
+        scenario.simulator.getLedgerStore().setStatus(status.build());
+
+        assertThat(awaitReason(HealthCause.STORAGE_INSUFFICIENT)).contains("4 of 4", "machine-0, machine-1");
+        assertThat(getAdmin().getVerdict().getVerdict()).isEqualTo("critical");
+    }
+
+    @Test
     void evictionsNameTheCapacityAlsoAfterEveryNodeHasRestarted() {
         scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides("table.max_rows=2000"));
         scenario.trainRange(0, 400);

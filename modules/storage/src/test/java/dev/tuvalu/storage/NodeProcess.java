@@ -7,6 +7,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigRenderOptions;
+import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.storage.disk.DiskRecord;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,8 +26,8 @@ final class NodeProcess {
             "--sun-misc-unsafe-memory-access=allow",
             "--add-opens=java.base/java.io=ALL-UNNAMED");
 
-    private final Config config;
     private final Path dataDirectory;
+    private Config config;
     private Process process;
     private int startCount;
 
@@ -45,6 +46,15 @@ final class NodeProcess {
 
     int getPort() {
         return config.getInt("node.port");
+    }
+
+    String getZone() {
+        return config.getString("node.zone");
+    }
+
+    /** Applies from the next start. */
+    void setZone(String zone) {
+        config = config.withValue("node.zone", ConfigValueFactory.fromAnyRef(zone));
     }
 
     /** Each override is one line of configuration, for this start only. */

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.zookeeper.ZooKeeper;
 import org.awaitility.Awaitility;
@@ -216,22 +217,31 @@ final class TestCluster implements AutoCloseable {
     }
 
     List<BookieId> readEnsembleIds(long ledgerId) throws Exception {
+        return readLedgerMetadata(ledgerId).getEnsembleAt(0);
+    }
+
+    LedgerMetadata readLedgerMetadata(long ledgerId) throws Exception {
         BookKeeper client = getInspector();
         // The inspector's ZooKeeper server may not have applied the ledger's creation yet.
-        return retryUntilSuccess(() -> client.getLedgerMetadata(ledgerId)).getEnsembleAt(0);
+        return retryUntilSuccess(() -> client.getLedgerMetadata(ledgerId));
     }
 
     /** Returns the nodes that hold a ledger's first entries. */
     List<NodeProcess> readEnsemble(long ledgerId) throws Exception {
-        List<NodeProcess> ensemble = new ArrayList<>();
-        for (BookieId member : readEnsembleIds(ledgerId)) {
+        return findNodes(readEnsembleIds(ledgerId));
+    }
+
+    /** Omits the bookies whose disk has been replaced. */
+    List<NodeProcess> findNodes(List<BookieId> bookies) throws IOException {
+        List<NodeProcess> nodes = new ArrayList<>();
+        for (BookieId bookie : bookies) {
             for (NodeProcess node : storageNodes) {
-                if (node.readDiskRecord().node().equals(member.getId())) {
-                    ensemble.add(node);
+                if (node.readDiskRecord().node().equals(bookie.getId())) {
+                    nodes.add(node);
                 }
             }
         }
-        return ensemble;
+        return nodes;
     }
 
     @Override

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 public interface LedgerStore {
     int MAX_ENTRY_BYTES = 60 << 20;
 
-    /** Each entry is sent to this many storage nodes, on different machines. */
+    /** Each entry is sent to this many storage nodes, as {@link LedgerPlacement} selects them. */
     int COPY_COUNT = 3;
 
     /** Ends the message of every failure that persists while stored data is missing. */
@@ -42,12 +42,12 @@ public interface LedgerStore {
         long getLedgerId();
 
         /**
-         * Returns the entry's number once two storage nodes have fsynced it. Appends complete in order. A failed append
-         * may be committed, and every later append fails.
+         * Returns the entry's number once at least two storage nodes have fsynced it, in two zones if the cluster has
+         * several. Appends complete in order. A failed append may be committed, and every later append fails.
          */
         CompletableFuture<Long> append(ByteString entry);
 
-        /** Returns whether a storage node of this ledger has failed or is slow, so that a new ledger would be safer. */
+        /** Returns whether a storage node of this ledger has failed or is slow, or it spans too few zones, so that a new ledger would be safer. */
         boolean isDegraded();
 
         /** Closes the ledger after its last acknowledged entry. */

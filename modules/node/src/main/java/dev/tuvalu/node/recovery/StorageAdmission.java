@@ -8,6 +8,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.MetadataStore;
+import dev.tuvalu.core.storage.StorageFindings;
 import dev.tuvalu.node.recovery.ClusterRecovery.StorageStarter;
 import dev.tuvalu.storage.bookkeeper.StorageMembership;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
@@ -63,7 +64,7 @@ final class StorageAdmission {
         if (!waitUntil(timeout, this::hasRequiredNodes)) {
             throw new TuvaluException(
                     ErrorCode.UNAVAILABLE,
-                    ("%s: a repair needs %d writable storage nodes, and each that has refused the coordinators' data."
+                    ("%s: a repair needs %d writable storage nodes that can store a ledger, and each that has refused the coordinators' data."
                                     + " Writable: %s. Missing: %s. Start those without a disk on an empty directory")
                             .formatted(outcome, LedgerStore.COPY_COUNT, listNames("writable"), listNames("missing")));
         }
@@ -74,7 +75,8 @@ final class StorageAdmission {
         List<String> unstartedNames = new StorageMembership(metadata).listAcceptedNames();
         acceptedNames.addAll(unstartedNames);
         return unstartedNames.isEmpty()
-                && listNames("writable").size() >= LedgerStore.COPY_COUNT
+                && !listNames("writable").isEmpty()
+                && new StorageFindings(status.get()).describeShortage().isEmpty()
                 && Collections.disjoint(acceptedNames, listNames("missing"));
     }
 

@@ -113,6 +113,10 @@ public record BookKeeperConnection(
         await(client.getMetadataClientDriver().getRegistrationClient().getWritableBookies());
     }
 
+    void reloadZones(StorageMembership membership) throws Exception {
+        placement.setZones(StorageZones.fromMembers(membership.listMembers()));
+    }
+
     /** Reads ZooKeeper, because the placement's sets follow it with a delay. That also reloads the addresses. */
     Set<BookieId> readRegisteredBookies() throws Exception {
         RegistrationClient registry = client.getMetadataClientDriver().getRegistrationClient();

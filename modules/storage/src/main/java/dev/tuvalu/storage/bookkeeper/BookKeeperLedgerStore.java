@@ -11,6 +11,7 @@ import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.StorageStatus;
+import dev.tuvalu.core.storage.LedgerPlacement;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState;
 import dev.tuvalu.storage.common.BlockingCalls;
@@ -30,9 +31,8 @@ import org.apache.bookkeeper.client.api.OpenBuilder;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.zookeeper.ZooKeeper;
 
-/** Ledgers in BookKeeper: every entry is sent to three bookies, and is committed once two have fsynced it. */
+/** Ledgers in BookKeeper: every entry is sent to three bookies, and is committed once the quorum of {@link LedgerPlacement} has fsynced it. */
 public final class BookKeeperLedgerStore implements LedgerStore {
-    private static final int ACK_QUORUM = 2;
     /** Connections are authenticated, and BookKeeper would store a password beside the ledger in clear text. */
     private static final byte[] NO_PASSWORD = {};
 
@@ -75,21 +75,18 @@ public final class BookKeeperLedgerStore implements LedgerStore {
     @Override
     public CompletableFuture<LedgerWriter> create(LedgerLabel label) {
         return startOperation("create a ledger for " + label.path(), bookKeeper -> {
-            LedgerHandle handle;
-            try {
-                handle = (LedgerHandle) await(bookKeeper
-                        .client()
-                        .newCreateLedgerOp()
-                        .withEnsembleSize(COPY_COUNT)
-                        .withWriteQuorumSize(COPY_COUNT)
-                        .withAckQuorumSize(ACK_QUORUM)
-                        .withDigestType(DigestType.CRC32C)
-                        .withPassword(NO_PASSWORD)
-                        .withCustomMetadata(LedgerLabels.encodeLabel(cluster, label))
-                        .execute());
-            } catch (BKException.BKNotEnoughBookiesException e) {
-                throw createPlacementFailure(bookKeeper.placement(), e);
-            }
+            MachineAwarePlacement placement = bookKeeper.placement();
+            bookKeeper.reloadZones(membership);
+            LedgerHandle handle = (LedgerHandle) await(bookKeeper
+                    .client()
+                    .newCreateLedgerOp()
+                    .withEnsembleSize(COPY_COUNT)
+                    .withWriteQuorumSize(COPY_COUNT)
+                    .withAckQuorumSize(placement.chooseAckQuorum().orElseThrow(() -> createPlacementFailure(placement)))
+                    .withDigestType(DigestType.CRC32C)
+                    .withPassword(NO_PASSWORD)
+                    .withCustomMetadata(LedgerLabels.encodeLabel(cluster, label))
+                    .execute());
             bookKeeper.reloadBookieAddresses();
             checkIdIsUnused(bookKeeper, handle);
             return new BookKeeperLedgerWriter(handle, bookKeeper);
@@ -111,7 +108,7 @@ public final class BookKeeperLedgerStore implements LedgerStore {
         if (state == EntryState.UNREACHABLE) {
             throw new EnsembleUnreachableException(
                     "Cannot create ledger %d: fewer than %d of its storage nodes %s have responded"
-                            .formatted(handle.getId(), ACK_QUORUM, metadata.getEnsembleAt(0)));
+                            .formatted(handle.getId(), metadata.getAckQuorumSize(), metadata.getEnsembleAt(0)));
         }
         throw new TuvaluException(
                 ErrorCode.UNAVAILABLE,
@@ -122,6 +119,8 @@ public final class BookKeeperLedgerStore implements LedgerStore {
     @Override
     public CompletableFuture<Long> recover(long ledgerId) {
         return startOperation("recover ledger " + ledgerId, bookKeeper -> {
+            // A recovery can change the ensemble.
+            bookKeeper.reloadZones(membership);
             ReadHandle handle;
             try {
                 handle = openLedger(bookKeeper, ledgerId, /* fence= */ true);
@@ -281,12 +280,11 @@ public final class BookKeeperLedgerStore implements LedgerStore {
         var _ = handle.closeAsync();
     }
 
-    private static TuvaluException createPlacementFailure(MachineAwarePlacement placement, BKException cause) {
+    private static TuvaluException createPlacementFailure(MachineAwarePlacement placement) {
         return new TuvaluException(
                 ErrorCode.UNAVAILABLE,
-                ("Cannot create a ledger: it needs %d writable storage nodes with different values of node.machine."
-                                + " Writable: %s. Read-only, below storage.min_free_space: %s")
-                        .formatted(COPY_COUNT, placement.getWritableBookies(), placement.getReadOnlyBookies()),
-                cause);
+                ("Cannot create a ledger: it needs %d writable storage nodes with different values of node.machine,"
+                                + " and in two zones if the cluster has several. Writable: %s. Read-only, below storage.min_free_space: %s")
+                        .formatted(COPY_COUNT, placement.getWritableBookies(), placement.getReadOnlyBookies()));
     }
 }

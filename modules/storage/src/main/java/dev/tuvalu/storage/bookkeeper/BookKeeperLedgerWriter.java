@@ -72,7 +72,10 @@ final class BookKeeperLedgerWriter implements LedgerStore.LedgerWriter {
     @Override
     public boolean isDegraded() {
         if (!degraded) {
-            degraded = health.isDegraded(getEnsemble(), createdAtNanos);
+            List<BookieId> ensemble = getEnsemble();
+            int ackQuorum = handle.getLedgerMetadata().getAckQuorumSize();
+            degraded = health.isDegraded(ensemble, ackQuorum, createdAtNanos)
+                    || placement.needsMoreZones(ensemble, ackQuorum);
         }
         return degraded;
     }

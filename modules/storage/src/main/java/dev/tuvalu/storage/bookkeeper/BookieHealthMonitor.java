@@ -1,7 +1,6 @@
 package dev.tuvalu.storage.bookkeeper;
 
 import com.google.common.collect.Sets;
-import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.storage.common.PeriodicTask;
 import java.time.Duration;
 import java.util.Collection;
@@ -40,13 +39,13 @@ final class BookieHealthMonitor implements AutoCloseable {
 
     /**
      * Returns whether any member of {@code ensemble} refuses writes now, has failed since {@code sinceNanos}, or is slow
-     * while enough other bookies are healthy.
+     * while the healthy bookies could store a ledger that spans as many zones.
      */
-    boolean isDegraded(Collection<BookieId> ensemble, long sinceNanos) {
+    boolean isDegraded(Collection<BookieId> ensemble, int ackQuorum, long sinceNanos) {
         return ensemble.stream()
                         .anyMatch(bookie -> !placement.getWritableBookies().contains(bookie)
                                 || lastFailureNanos.getOrDefault(bookie, sinceNanos) - sinceNanos > 0)
-                || (latencies.shouldRollOver(ensemble) && countHealthyMachines() >= LedgerStore.COPY_COUNT);
+                || (latencies.shouldRollOver(ensemble, ackQuorum) && canAvoidSuspectedBookies(ackQuorum));
     }
 
     @Override
@@ -54,11 +53,8 @@ final class BookieHealthMonitor implements AutoCloseable {
         task.close();
     }
 
-    private long countHealthyMachines() {
-        return Sets.difference(placement.getWritableBookies(), placement.getSuspectedBookies()).stream()
-                .map(placement::getMachine)
-                .distinct()
-                .count();
+    private boolean canAvoidSuspectedBookies(int ackQuorum) {
+        return placement.chooseAckQuorumWithout(placement.getSuspectedBookies()).orElse(Integer.MAX_VALUE) <= ackQuorum;
     }
 
     private void updateHealth() {

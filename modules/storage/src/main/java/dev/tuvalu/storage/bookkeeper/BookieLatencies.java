@@ -71,10 +71,10 @@ final class BookieLatencies {
         return scores.count(bookie) >= LATE_SCORE;
     }
 
-    /** The acknowledgement quorum hides one late member of an {@code ensemble}, but not two. */
-    synchronized boolean shouldRollOver(Collection<BookieId> ensemble) {
+    /** The acknowledgement quorum hides as many late members of an {@code ensemble} as it does not wait for. */
+    synchronized boolean shouldRollOver(Collection<BookieId> ensemble, int ackQuorum) {
         return ensemble.stream().anyMatch(bookie -> scores.count(bookie) >= SLOW_SCORE)
-                || ensemble.stream().filter(this::isLate).count() > 1;
+                || ensemble.stream().filter(this::isLate).count() > ensemble.size() - ackQuorum;
     }
 
     private boolean isOutlier(BookieId bookie) {

@@ -23,7 +23,8 @@ public final class BookieMaintenance {
 
     private final ServerConfiguration configuration;
     private final Bookie bookie;
-    private final MachineAwarePlacement placement;
+    private final BookKeeperConnection bookKeeper;
+    private final StorageMembership membership;
     private final ReplicationAudit audit;
     private volatile Stopwatch sinceRegistration = Stopwatch.createStarted();
 
@@ -40,9 +41,10 @@ public final class BookieMaintenance {
             StorageMembership membership,
             String cluster,
             OrphanSelector orphanSelector) {
-        this.configuration = configuration;
+        this.configuration = bookKeeper.placement().shareZones(configuration);
         this.bookie = bookie;
-        this.placement = bookKeeper.placement();
+        this.bookKeeper = bookKeeper;
+        this.membership = membership;
         BookieId bookieId = BookieId.parse(configuration.getBookieId());
         var copies = new CopyRepair(bookKeeper, (GuardedLedgerStorage) bookie.getLedgerStorage(), configuration);
         var ledgers = new BookKeeperLedgerStore(
@@ -52,14 +54,11 @@ public final class BookieMaintenance {
                 membership,
                 /* usesBundledBookies= */ true,
                 StorageStatus::getDefaultInstance);
-        var placementRepair = new PlacementRepair(
-                bookKeeper.client().getLedgerManager(),
-                ledgers,
-                copies,
-                bookieId,
-                Duration.ofMillis(configuration.getOpenLedgerRereplicationGracePeriod()));
+        Duration repairDelay = Duration.ofMillis(configuration.getOpenLedgerRereplicationGracePeriod());
+        var placementRepair =
+                new PlacementRepair(bookKeeper.client().getLedgerManager(), ledgers, copies, bookieId, repairDelay);
         audit = new ReplicationAudit(
-                bookKeeper, membership, copies, placementRepair, bookieId, cluster, orphanSelector);
+                bookKeeper, membership, copies, placementRepair, bookieId, cluster, orphanSelector, repairDelay);
     }
 
     /** Must precede a registration, because the bookie may have been absent or read-only. Thread-safe. */
@@ -70,8 +69,9 @@ public final class BookieMaintenance {
 
     /** Must be called every {@link #POLL_INTERVAL}. */
     public void runMaintenance() throws Exception {
+        bookKeeper.reloadZones(membership);
         // Auto-recovery fences the open ledgers of a missing node, although their writers could not create others.
-        boolean canPlaceLedger = placement.canPlaceLedger();
+        boolean canPlaceLedger = bookKeeper.placement().canPlaceLedger();
         if (!canPlaceLedger && autoRecovery != null) {
             // The worker fences, so it stops first. The auditor can take 30 s, for which no audit may wait.
             AutoRecoveryMain stopped = autoRecovery;

@@ -62,11 +62,11 @@ final class ExhaustiveRecovery {
                 .orElse(0L);
         ProbeResult next = probe.readEntry(
                 Math.max(lastConfirmed + 1, metadata.getAllEnsembles().lastKey()));
+        var tail = new RecoveredTail(bookKeeper.placement(), probe, metadata);
         while (!next.copies().isEmpty()) {
-            if (next.listBookies(UNREACHABLE).size() >= metadata.getAckQuorumSize()) {
+            if (!tail.replicateEntry(next)) {
                 throw createFailure(ledgerId, next);
             }
-            probe.replicateEntry(next);
             ledgerBytes = next.copies().getFirst().getLong(StoredEntries.LEDGER_BYTES_OFFSET);
             next = probe.readEntry(next.entryId() + 1);
         }
@@ -83,6 +83,7 @@ final class ExhaustiveRecovery {
                 closed.withCustomMetadata(LedgerLabels.markEndUnproven(metadata.getCustomMetadata()));
             }
         }
+        tail.recordEnsembles(closed);
         await(ledgers.writeLedgerMetadata(ledgerId, closed.build(), stored.getVersion()));
     }
 

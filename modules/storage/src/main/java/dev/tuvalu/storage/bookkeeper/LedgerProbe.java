@@ -220,7 +220,8 @@ final class LedgerProbe {
         return new Response(state, Optional.empty());
     }
 
-    private void writeEntry(BookieId bookie, long entryId, ByteBuffer copy) throws Exception {
+    /** Returns when {@code bookie} has fsynced the entry. */
+    void writeEntry(BookieId bookie, long entryId, ByteBuffer copy) throws Exception {
         int flags = BookieProtocol.FLAG_RECOVERY_ADD | BookieProtocol.FLAG_HIGH_PRIORITY;
         ReferenceCounted request = DigestManager.instantiate(
                         metadata.getLedgerId(),

@@ -1,23 +1,28 @@
 package dev.tuvalu.storage.bookkeeper;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.tuvalu.core.storage.LedgerPlacement;
+import dev.tuvalu.core.storage.LedgerPlacement.Location;
 import dev.tuvalu.core.storage.LedgerStore;
 import io.netty.util.HashedWheelTimer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +32,7 @@ import org.apache.bookkeeper.client.DefaultBookieAddressResolver;
 import org.apache.bookkeeper.client.DistributionSchedule.WriteSet;
 import org.apache.bookkeeper.client.EnsemblePlacementPolicy;
 import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.feature.FeatureProvider;
 import org.apache.bookkeeper.net.BookieId;
@@ -36,13 +42,18 @@ import org.apache.bookkeeper.stats.StatsLogger;
 import org.apache.bookkeeper.versioning.Versioned;
 
 /**
- * Puts a ledger's copies on random bookies of different machines, and uses suspected bookies last, for both placement
- * and reads. A bookie's machine is a property of its registration. Without one, it is the part of its ID before the last
+ * Puts a ledger's copies on random bookies that satisfy {@link LedgerPlacement}, also in every ensemble change, and uses
+ * suspected bookies last, for both placement and reads.
+ *
+ * <p>A bookie's machine is a property of its registration. Without one, it is the part of its ID before the last
  * colon, which fits BookKeeper's default IDs of the form {@code host:port}. Public only because BookKeeper instantiates it by reflection.
  */
 public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     private static final String MACHINE_PROPERTY = "tuvalu.machine";
     private static final String PROTOCOL_PROPERTY = "tuvalu.protocol";
+
+    /** A key of the client's configuration, whose value is another instance's {@link #zones}. */
+    private static final String SHARED_ZONES_KEY = "tuvaluSharedZones";
 
     /** Keeps the last known machine of a bookie whose registration cannot be read. */
     private final Map<BookieId, String> machines = new ConcurrentHashMap<>();
@@ -53,6 +64,10 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     private volatile Set<BookieId> readOnlyBookies = Set.of();
     private volatile Set<BookieId> suspectedBookies = Set.of();
     private volatile Set<BookieId> failedBookies = Set.of();
+    private volatile AtomicReference<StorageZones> zones = new AtomicReference<>(StorageZones.NONE);
+
+    /** The latest result of {@link #chooseAckQuorum}, which is too slow for every append. */
+    private volatile int lowestAckQuorum = LedgerStore.COPY_COUNT;
 
     static String generateBookieId(String machine) {
         return "%s:%016x"
@@ -99,15 +114,43 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     /** Reads the machines of the registered bookies again. A restart can be too quick for {@link #onClusterChanged}. */
     void reloadMachines() {
         Sets.union(writableBookies, readOnlyBookies).forEach(this::getMachine);
+        lowestAckQuorum = chooseAckQuorum().orElse(LedgerStore.COPY_COUNT);
+    }
+
+    void setZones(StorageZones latest) {
+        zones.set(latest);
+    }
+
+    /** Returns a copy of {@code configuration} whose clients follow the zones of this placement. */
+    ServerConfiguration shareZones(ServerConfiguration configuration) {
+        var shared = new ServerConfiguration(configuration);
+        shared.setProperty(SHARED_ZONES_KEY, zones);
+        return shared;
+    }
+
+    /** Returns whether one zone can acknowledge the ledger's entries, or a new ledger would span more zones. */
+    boolean needsMoreZones(List<BookieId> ensemble, int ackQuorum) {
+        return lowestAckQuorum < ackQuorum
+                || !getZones().listZonesWithQuorum(ensemble, ackQuorum).isEmpty();
     }
 
     public Set<BookieId> getWritableBookies() {
         return writableBookies;
     }
 
-    /** Returns whether enough machines have a writable bookie for a new ledger. */
     boolean canPlaceLedger() {
-        return writableBookies.stream().map(this::getMachine).distinct().count() >= LedgerStore.COPY_COUNT;
+        return chooseAckQuorum().isPresent();
+    }
+
+    /** Returns the acknowledgement quorum of a new ledger, or empty if none can be placed. */
+    OptionalInt chooseAckQuorum() {
+        return chooseAckQuorumWithout(Set.of());
+    }
+
+    OptionalInt chooseAckQuorumWithout(Set<BookieId> excluded) {
+        StorageZones current = getZones();
+        return LedgerPlacement.chooseAckQuorum(
+                Lists.transform(listCandidates(current, excluded), bookie -> getLocation(current, bookie)));
     }
 
     Set<BookieId> getRegisteredBookies() {
@@ -142,8 +185,13 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     public PlacementResult<List<BookieId>> newEnsemble(
             int ensembleSize, int writeQuorum, int ackQuorum, Map<String, byte[]> metadata, Set<BookieId> excluded)
             throws BKNotEnoughBookiesException {
-        return PlacementResult.of(
-                chooseBookies(ensembleSize, List.of(), excluded), PlacementPolicyAdherence.MEETS_STRICT);
+        StorageZones current = getZones();
+        List<BookieId> chosen = LedgerPlacement.selectNodes(
+                listCandidates(current, excluded), bookie -> getLocation(current, bookie), ackQuorum);
+        if (chosen.size() != ensembleSize) {
+            throw new BKNotEnoughBookiesException();
+        }
+        return PlacementResult.of(chosen, PlacementPolicyAdherence.MEETS_STRICT);
     }
 
     @Override
@@ -156,13 +204,27 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
             BookieId replaced,
             Set<BookieId> excluded)
             throws BKNotEnoughBookiesException {
+        return PlacementResult.of(
+                chooseReplacement(ensemble, replaced, excluded, ackQuorum), PlacementPolicyAdherence.MEETS_STRICT);
+    }
+
+    /** Prefers a zone that the rest of {@code ensemble} lacks. */
+    BookieId chooseReplacement(List<BookieId> ensemble, BookieId replaced, Set<BookieId> excluded, int ackQuorum)
+            throws BKNotEnoughBookiesException {
+        StorageZones current = getZones();
         // When BookKeeper replaces several members, the targets that it has already chosen are only in excluded.
-        List<BookieId> retained = Stream.concat(
+        List<Location> retained = Stream.concat(
                         ensemble.stream(), excluded.stream().filter(writableBookies::contains))
                 .filter(member -> !member.equals(replaced))
+                .distinct()
+                .map(member -> getLocation(current, member))
                 .toList();
-        List<BookieId> chosen = chooseBookies(1, retained, Sets.union(excluded, Set.of(replaced)));
-        return PlacementResult.of(chosen.getFirst(), PlacementPolicyAdherence.MEETS_STRICT);
+        return listCandidates(current, Sets.union(excluded, Set.of(replaced))).stream()
+                .filter(candidate -> LedgerPlacement.canJoin(getLocation(current, candidate), retained, ackQuorum))
+                .min(Comparator.comparingInt(this::computeSuspicion)
+                        .thenComparingLong(
+                                candidate -> LedgerPlacement.countCopies(current.getZone(candidate), retained)))
+                .orElseThrow(BKNotEnoughBookiesException::new);
     }
 
     /** A bookie that has just stalled is not yet suspected, but its pending requests already accumulate. */
@@ -188,6 +250,7 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     }
 
     @Override
+    @SuppressWarnings("unchecked") // Only shareZones sets the key.
     public EnsemblePlacementPolicy initialize(
             ClientConfiguration configuration,
             Optional<DNSToSwitchMapping> dnsResolver,
@@ -197,6 +260,9 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
             BookieAddressResolver addressResolver) {
         if (addressResolver instanceof DefaultBookieAddressResolver resolver) {
             readRegistration = resolver.getRegistrationClient()::getBookieServiceInfo;
+        }
+        if (configuration.getProperty(SHARED_ZONES_KEY) instanceof AtomicReference<?> shared) {
+            zones = (AtomicReference<StorageZones>) shared;
         }
         return this;
     }
@@ -211,23 +277,21 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
         return failedBookies.contains(bookie) ? 2 : suspectedBookies.contains(bookie) ? 1 : 0;
     }
 
-    private List<BookieId> chooseBookies(int count, Collection<BookieId> retained, Set<BookieId> excluded)
-            throws BKNotEnoughBookiesException {
-        List<BookieId> candidates = new ArrayList<>(Sets.difference(writableBookies, excluded));
+    private StorageZones getZones() {
+        return requireNonNull(zones.get());
+    }
+
+    private Location getLocation(StorageZones current, BookieId bookie) {
+        return new Location(getMachine(bookie), current.getZone(bookie));
+    }
+
+    /** Returns the writable bookies in random order, but with the suspected ones last. */
+    private List<BookieId> listCandidates(StorageZones current, Set<BookieId> excluded) {
+        List<BookieId> candidates =
+                new ArrayList<>(Sets.filter(Sets.difference(writableBookies, excluded), current::isEligible));
         Collections.shuffle(candidates, ThreadLocalRandom.current());
         candidates.sort(Comparator.comparing(Maps.toMap(candidates, this::computeSuspicion)::get));
-        Set<String> usedMachines = new HashSet<>();
-        retained.forEach(member -> usedMachines.add(getMachine(member)));
-        List<BookieId> chosen = new ArrayList<>();
-        for (BookieId candidate : candidates) {
-            if (chosen.size() < count && usedMachines.add(getMachine(candidate))) {
-                chosen.add(candidate);
-            }
-        }
-        if (chosen.size() < count) {
-            throw new BKNotEnoughBookiesException();
-        }
-        return chosen;
+        return candidates;
     }
 
     private static String normalizeMachine(String machine) {

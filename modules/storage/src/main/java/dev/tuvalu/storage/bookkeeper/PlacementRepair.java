@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes over the copies that share a machine or were on a replaced disk, where {@link StorageTopology} assigns them to
- * this bookie. The ledger's metadata changes only after the new copy is durable. Not thread-safe.
+ * Takes over the copies that {@link StorageTopology#planRelocation} assigns to this bookie.
+ * The ledger's metadata changes only after the new copy is durable. Not thread-safe.
  */
 final class PlacementRepair {
     private static final Logger LOGGER = LoggerFactory.getLogger(PlacementRepair.class);
@@ -70,7 +70,8 @@ final class PlacementRepair {
 
     private Optional<Relocation> findOwnRelocation(
             LedgerMetadata metadata, long firstEntryId, StorageTopology topology) {
-        return topology.planRelocation(metadata.getLedgerId(), metadata.getEnsembleAt(firstEntryId))
+        return topology.planRelocation(
+                        metadata.getLedgerId(), metadata.getEnsembleAt(firstEntryId), metadata.getAckQuorumSize())
                 .filter(relocation -> relocation.target().equals(bookieId));
     }
 

@@ -2,24 +2,29 @@ package dev.tuvalu.storage.bookkeeper;
 
 import static dev.tuvalu.storage.common.BlockingCalls.await;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tuvalu.core.storage.LedgerStore.LabeledLedger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the ledgers that are misplaced or incomplete on this bookie, reports their number for the cluster's verdict, and
+ * Finds the ledgers that are misplaced, depend on one zone, or are incomplete on this bookie, reports their number for the cluster's verdict, and
  * then repairs them. The number omits orphans, which include the ledgers that {@code tuvalu recover} has replaced and that
  * nothing can repair. Only {@link #invalidateReport} may be called by a second thread.
  */
@@ -40,6 +45,8 @@ final class ReplicationAudit {
     private final BookieId bookieId;
     private final String cluster;
     private final OrphanSelector orphanSelector;
+    private final Duration repairDelay;
+    private final Map<BookieId, Stopwatch> absenceTimers = new HashMap<>();
 
     /** Closed, complete and well placed, so their metadata is not read again until the topology changes. */
     private final Set<Long> stableLedgerIds = new HashSet<>();
@@ -56,7 +63,8 @@ final class ReplicationAudit {
             PlacementRepair placement,
             BookieId bookieId,
             String cluster,
-            OrphanSelector orphanSelector) {
+            OrphanSelector orphanSelector,
+            Duration repairDelay) {
         this.bookKeeper = bookKeeper;
         this.membership = membership;
         this.copies = copies;
@@ -64,6 +72,7 @@ final class ReplicationAudit {
         this.bookieId = bookieId;
         this.cluster = cluster;
         this.orphanSelector = orphanSelector;
+        this.repairDelay = repairDelay;
     }
 
     /** Returns whether the latest report has no ledger. */
@@ -103,7 +112,7 @@ final class ReplicationAudit {
 
     private Findings inspectLedgers() throws Exception {
         long startGeneration = generation.get();
-        StorageTopology topology = StorageTopology.readTopology(bookKeeper, membership);
+        StorageTopology topology = readTopology();
         if (!topology.equals(previousTopology)) {
             stableLedgerIds.clear();
             previousTopology = topology;
@@ -121,33 +130,54 @@ final class ReplicationAudit {
         for (LedgerMetadata metadata :
                 bookKeeper.readExistingMetadata(List.copyOf(Sets.difference(ledgerIds, stableLedgerIds)))) {
             var ensembles = metadata.getAllEnsembles().values();
-            if (ensembles.stream()
-                    .anyMatch(ensemble -> topology.isMisplaced(ensemble)
-                            || (isAutoRecoveryStopped
-                                    && !topology.machines().keySet().containsAll(ensemble)))) {
+            int ackQuorum = metadata.getAckQuorumSize();
+            boolean isMisplaced = !topology.findExposedZones(metadata).isEmpty()
+                    || ensembles.stream()
+                            .anyMatch(ensemble -> topology.isMisplaced(ensemble, ackQuorum)
+                                    || (isAutoRecoveryStopped
+                                            && !topology.machines().keySet().containsAll(ensemble)));
+            if (isMisplaced) {
                 findings.misplaced().add(metadata);
             }
             if (!copies.isComplete(metadata, topology)) {
                 findings.incomplete().add(metadata);
-            } else if (metadata.isClosed() && ensembles.stream().allMatch(topology::isStable)) {
+            } else if (metadata.isClosed()
+                    && !isMisplaced
+                    && ensembles.stream().allMatch(topology.writable()::containsAll)) {
                 stableLedgerIds.add(metadata.getLedgerId());
             }
         }
         return findings;
     }
 
+    private StorageTopology readTopology() throws Exception {
+        StorageTopology topology = StorageTopology.readTopology(bookKeeper, membership);
+        absenceTimers.keySet().retainAll(topology.getMissingMembers());
+        topology.getMissingMembers().forEach(missing -> absenceTimers.putIfAbsent(missing, Stopwatch.createStarted()));
+        return topology.addDeparting(
+                Maps.filterValues(absenceTimers, timer -> timer.elapsed().compareTo(repairDelay) >= 0)
+                        .keySet());
+    }
+
     private synchronized void reportFindings(Findings findings) throws Exception {
         if (findings.generation() != generation.get()) {
             return;
         }
-        long ledgerCount = countNeededLedgers(Iterables.concat(findings.misplaced(), findings.incomplete()));
+        Set<Long> ledgerIds = selectNeededLedgers(Iterables.concat(findings.misplaced(), findings.incomplete()));
+        Set<String> exposedZones = new TreeSet<>();
+        findings.misplaced().stream()
+                .filter(metadata -> ledgerIds.contains(metadata.getLedgerId()))
+                .forEach(metadata -> exposedZones.addAll(findings.topology().findExposedZones(metadata)));
         membership.reportUnderReplicatedLedgers(
-                bookieId.getId(), ledgerCount, Lists.transform(findings.incomplete(), LedgerMetadata::getLedgerId));
-        isFullyReplicated = ledgerCount == 0;
+                bookieId.getId(),
+                ledgerIds.size(),
+                Lists.transform(findings.incomplete(), LedgerMetadata::getLedgerId),
+                exposedZones);
+        isFullyReplicated = ledgerIds.isEmpty();
     }
 
-    /** Counts the distinct ledgers that are not orphans. */
-    private long countNeededLedgers(Iterable<LedgerMetadata> ledgers) throws Exception {
+    /** Returns the IDs of the ledgers that are not orphans. */
+    private Set<Long> selectNeededLedgers(Iterable<LedgerMetadata> ledgers) throws Exception {
         Set<Long> ledgerIds = new HashSet<>();
         ListMultimap<String, LabeledLedger> ledgersByPath = ArrayListMultimap.create();
         for (LedgerMetadata metadata : ledgers) {
@@ -161,6 +191,6 @@ final class ReplicationAudit {
                     .selectOrphans(path, await(membership.metadata().read(path)), ledgersByPath.get(path))
                     .forEach(ledgerIds::remove);
         }
-        return ledgerIds.size();
+        return ledgerIds;
     }
 }

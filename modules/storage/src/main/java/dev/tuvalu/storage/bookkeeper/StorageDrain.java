@@ -11,6 +11,8 @@ import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.storage.LedgerPlacement;
+import dev.tuvalu.core.storage.LedgerPlacement.Location;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import dev.tuvalu.storage.proto.StorageMember;
@@ -107,7 +109,8 @@ public final class StorageDrain {
         if (writable.stream().anyMatch(other -> other.getId().equals(requestedId))) {
             return "bookie %s has not yet become read-only".formatted(requestedId);
         }
-        checkRemainingMachines(writable);
+        bookKeeper.reloadZones(membership);
+        checkRemainingNodes(writable);
         if (writable.contains(bookie)) {
             requests.replaceRequest(request, bookie.getId());
             return "it has not yet become read-only";
@@ -164,10 +167,10 @@ public final class StorageDrain {
         for (LedgerMetadata metadata : bookKeeper.readExistingMetadata(List.copyOf(movedFragments.keySet()))) {
             for (long firstEntryId : movedFragments.get(metadata.getLedgerId())) {
                 List<BookieId> ensemble = metadata.getEnsembleAt(firstEntryId);
-                if (topology.isMisplaced(ensemble)
+                if (topology.isMisplaced(ensemble, metadata.getAckQuorumSize())
                         || !topology.machines().keySet().containsAll(ensemble)
                         || !(responding.containsAll(ensemble) || probeEnsemble(metadata, firstEntryId, topology))) {
-                    return "the nodes %s of ledger %d are not all running on different machines"
+                    return "the nodes %s of ledger %d are not all running on different machines, in as many zones as possible"
                             .formatted(ensemble, metadata.getLedgerId());
                 }
                 responding.addAll(ensemble);
@@ -203,7 +206,7 @@ public final class StorageDrain {
         return result;
     }
 
-    private void checkRemainingMachines(Set<BookieId> writable) {
+    private void checkRemainingNodes(Set<BookieId> writable) throws Exception {
         List<String> machines = Sets.difference(writable, Set.of(bookie)).stream()
                 .map(bookKeeper.placement()::getMachine)
                 .distinct()
@@ -217,6 +220,16 @@ public final class StorageDrain {
                 COPY_COUNT,
                 machines.size(),
                 machines);
+        StorageZones zones = StorageZones.fromMembers(membership.listMembers());
+        List<Location> remaining = Sets.difference(writable, Set.of(bookie)).stream()
+                .map(other -> new Location(bookKeeper.placement().getMachine(other), zones.getZone(other)))
+                .toList();
+        checkArgument(
+                LedgerPlacement.chooseAckQuorum(remaining).isPresent(),
+                "Cannot drain %s: each ledger needs copies in two zones, but the other writable storage nodes are all in"
+                        + " zone %s. Add a storage node in another zone first",
+                address,
+                remaining.getFirst().zone());
     }
 
     private BookieId findBookie() throws Exception {

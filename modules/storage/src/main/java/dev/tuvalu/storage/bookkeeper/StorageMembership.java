@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -28,7 +29,7 @@ import java.util.function.Function;
  */
 public record StorageMembership(MetadataStore metadata) {
     private static final String PATH = "/storage-members";
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final int MAX_REPLACED_IDS = 1000;
     private static final int MAX_REPORTED_IDS = 1000;
 
@@ -78,6 +79,7 @@ public record StorageMembership(MetadataStore metadata) {
                 .setName(settings.name())
                 .setAddress(settings.address().toString())
                 .setBookieId(bookieId)
+                .setZone(settings.zone())
                 .setMinFreeBytes(settings.minFreeBytes())
                 .build();
         updateMembers(stored -> {
@@ -107,11 +109,14 @@ public record StorageMembership(MetadataStore metadata) {
     }
 
     /** Stores the result of a member's audit. */
-    void reportUnderReplicatedLedgers(String bookieId, long ledgerCount, List<Long> incompleteLedgerIds)
+    void reportUnderReplicatedLedgers(
+            String bookieId, long ledgerCount, List<Long> incompleteLedgerIds, Set<String> exposedZones)
             throws Exception {
         updateMember(
                 bookieId,
                 member -> member.setUnderReplicatedLedgerCount(ledgerCount)
+                        .clearExposedZones()
+                        .addAllExposedZones(exposedZones)
                         .clearIncompleteLedgerIds()
                         .addAllIncompleteLedgerIds(Ordering.natural().leastOf(incompleteLedgerIds, MAX_REPORTED_IDS)));
     }

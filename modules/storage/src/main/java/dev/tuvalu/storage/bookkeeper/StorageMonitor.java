@@ -3,6 +3,7 @@ package dev.tuvalu.storage.bookkeeper;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tuvalu.api.v1.StorageStatus;
+import dev.tuvalu.core.storage.StorageFindings;
 import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -110,6 +112,14 @@ public final class StorageMonitor implements AutoCloseable {
                     .tag("state", state)
                     .register(registry);
         }
+        createGauge("tuvalu.storage.writable.machines", status -> new StorageFindings(status).countWritableMachines())
+                .description("Machines with a writable storage node")
+                .register(registry);
+        createGauge(
+                        "tuvalu.storage.insufficient",
+                        status -> new StorageFindings(status).describeShortage().isPresent() ? 1 : 0)
+                .description("1 while the writable storage nodes span too few machines or zones for a new ledger")
+                .register(registry);
         createGauge("tuvalu.storage.slow.nodes", status -> countNodes(status, StorageStatus.Node::getSlow))
                 .description("Registered storage nodes that new ledgers avoid")
                 .register(registry);
@@ -136,11 +146,14 @@ public final class StorageMonitor implements AutoCloseable {
     }
 
     private void readMetadata() throws Exception {
-        Set<BookieId> registered = connection.get().placement().getRegisteredBookies();
+        MachineAwarePlacement placement = connection.get().placement();
+        Set<BookieId> registered = placement.getRegisteredBookies();
         long readAtNanos = System.nanoTime();
+        List<StorageMember> members = membership.listMembers();
+        placement.setZones(StorageZones.fromMembers(members));
         metadata = new Metadata(
                 registered,
-                membership.listMembers(),
+                members,
                 countMarks(markRoot, MARK_DIRECTORY_DEPTH),
                 rollbacks.readRepairEpoch(),
                 readAtNanos);
@@ -178,6 +191,7 @@ public final class StorageMonitor implements AutoCloseable {
     private StorageStatus.Builder describeReplication(Metadata latest, Set<BookieId> registered) {
         long ledgerCount = usesBundledBookies ? 0 : latest.markCount();
         List<String> unauditedNames = new ArrayList<>();
+        Set<String> exposedZones = new TreeSet<>();
         for (StorageMember member : latest.members()) {
             BookieId bookie = BookieId.parse(member.getBookieId());
             if (!registered.contains(bookie)) {
@@ -185,11 +199,14 @@ public final class StorageMonitor implements AutoCloseable {
                 continue;
             }
             ledgerCount = Math.max(ledgerCount, member.getUnderReplicatedLedgerCount());
+            exposedZones.addAll(member.getExposedZonesList());
             if (!member.hasUnderReplicatedLedgerCount() || !latest.registered().contains(bookie)) {
                 unauditedNames.add(member.getName());
             }
         }
-        var replication = StorageStatus.newBuilder().setUnderReplicatedLedgerCount(ledgerCount);
+        var replication = StorageStatus.newBuilder()
+                .setUnderReplicatedLedgerCount(ledgerCount)
+                .addAllExposedZones(exposedZones);
         Set<BookieId> incompatible =
                 Sets.filter(registered, connection.resultNow().placement()::isIncompatible);
         if (usesBundledBookies && !incompatible.isEmpty()) {
@@ -228,6 +245,7 @@ public final class StorageMonitor implements AutoCloseable {
             if (member != null) {
                 node.setName(member.getName())
                         .setAddress(member.getAddress())
+                        .setZone(member.getZone())
                         .setMinFreeBytes(member.getMinFreeBytes());
             }
             if (registered.contains(bookie)) {

@@ -1,7 +1,13 @@
 package dev.tuvalu.storage.bookkeeper;
 
+import static dev.tuvalu.core.storage.LedgerStore.COPY_COUNT;
+
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
+import dev.tuvalu.core.storage.LedgerPlacement;
+import dev.tuvalu.core.storage.LedgerPlacement.Location;
+import dev.tuvalu.storage.proto.StorageMember;
 import dev.tuvalu.storage.proto.StorageMembers;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
@@ -12,6 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
 
 /**
@@ -20,9 +28,15 @@ import org.apache.bookkeeper.net.BookieId;
  * @param machines the machine of each registered bookie
  * @param members the bookies that the cluster expects, registered or not
  * @param replaced the former members whose node has started on an empty disk
+ * @param departing the members whose copies must move, because of a drain or a long absence
  */
 record StorageTopology(
-        Map<BookieId, String> machines, Set<BookieId> writable, Set<BookieId> members, Set<BookieId> replaced) {
+        Map<BookieId, String> machines,
+        Set<BookieId> writable,
+        Set<BookieId> members,
+        Set<BookieId> replaced,
+        StorageZones zones,
+        Set<BookieId> departing) {
     /** Moves the copy at {@code index} of an ensemble to {@code target}. */
     record Relocation(int index, BookieId target) {}
 
@@ -34,10 +48,24 @@ record StorageTopology(
         return new StorageTopology(
                 machines,
                 bookKeeper.placement().getWritableBookies(),
-                stored.getMembersList().stream()
-                        .map(member -> BookieId.parse(member.getBookieId()))
-                        .collect(Collectors.toSet()),
-                stored.getReplacedBookieIdsList().stream().map(BookieId::parse).collect(Collectors.toSet()));
+                collectIds(stored.getMembersList().stream()),
+                stored.getReplacedBookieIdsList().stream().map(BookieId::parse).collect(Collectors.toSet()),
+                StorageZones.fromMembers(stored.getMembersList()),
+                collectIds(stored.getMembersList().stream().filter(StorageMember::getDraining)));
+    }
+
+    Set<BookieId> getMissingMembers() {
+        return Sets.difference(members, machines.keySet());
+    }
+
+    StorageTopology addDeparting(Set<BookieId> bookies) {
+        return new StorageTopology(
+                machines,
+                writable,
+                members,
+                replaced,
+                zones,
+                Sets.union(departing, bookies).immutableCopy());
     }
 
     /** Returns whether the bookie's disk is gone, so that waiting for it cannot return an entry. */
@@ -45,40 +73,115 @@ record StorageTopology(
         return replaced.contains(bookie) && !machines.containsKey(bookie);
     }
 
-    /** Returns whether two copies share a machine, or one is on a bookie that is not even reported as missing. */
-    boolean isMisplaced(List<BookieId> ensemble) {
-        return IntStream.range(0, ensemble.size()).anyMatch(index -> repeatsMachine(ensemble, index))
-                || ensemble.stream().anyMatch(bookie -> !machines.containsKey(bookie) && !members.contains(bookie));
+    /**
+     * Returns whether two copies share a machine, one is on a bookie that is not even reported as missing, or a relocation
+     * is possible.
+     */
+    boolean isMisplaced(List<BookieId> ensemble, int ackQuorum) {
+        return ensemble.stream().anyMatch(bookie -> !machines.containsKey(bookie) && !members.contains(bookie))
+                || IntStream.range(0, ensemble.size())
+                        .anyMatch(index -> repeatsMachine(ensemble, index)
+                                || !listTargets(ensemble, index, ackQuorum).isEmpty());
     }
 
-    /** Returns whether no drain or repair has a reason to change the ensemble. */
-    boolean isStable(List<BookieId> ensemble) {
-        return writable.containsAll(ensemble) && !isMisplaced(ensemble);
-    }
-
-    /** Every node computes the same target from the same topology, so that only one copies the entries. */
-    Optional<Relocation> planRelocation(long ledgerId, List<BookieId> ensemble) {
-        Set<String> usedMachines =
-                new HashSet<>(Maps.filterKeys(machines, ensemble::contains).values());
-        if (usedMachines.isEmpty()) {
-            // No bookie could supply the entries.
-            return Optional.empty();
+    /** Returns the zones that have all running bookies of an ensemble, or could commit the ledger's next entry alone. */
+    Set<String> findExposedZones(LedgerMetadata metadata) {
+        Set<String> exposed = new HashSet<>();
+        for (List<BookieId> ensemble : metadata.getAllEnsembles().values()) {
+            List<BookieId> running =
+                    ensemble.stream().filter(machines::containsKey).toList();
+            exposed.addAll(zones.listZonesWithQuorum(running, running.size()));
         }
-        Optional<BookieId> target = writable.stream()
-                .filter(bookie -> machines.containsKey(bookie) && !usedMachines.contains(machines.get(bookie)))
-                .min(Comparator.comparingLong(bookie -> Hashing.murmur3_128()
-                        .hashString(ledgerId + "/" + bookie, StandardCharsets.UTF_8)
-                        .asLong()));
+        if (!metadata.isClosed()) {
+            exposed.addAll(zones.listZonesWithQuorum(
+                    metadata.getAllEnsembles().lastEntry().getValue(), metadata.getAckQuorumSize()));
+        }
+        return exposed;
+    }
+
+    /**
+     * Plans the next change of a closed ledger's ensemble. It moves a copy that is unavailable first, and prefers an
+     * unused zone. Every node computes the same target from the same topology, so that only one copies the entries.
+     */
+    Optional<Relocation> planRelocation(long ledgerId, List<BookieId> ensemble, int ackQuorum) {
+        Comparator<Relocation> order = Comparator.<Relocation, Boolean>comparing(
+                        relocation -> machines.containsKey(ensemble.get(relocation.index())))
+                .thenComparing(relocation -> !repeatsMachine(ensemble, relocation.index()))
+                .thenComparingInt(Relocation::index)
+                .thenComparingLong(relocation -> LedgerPlacement.countCopies(
+                        zones.getZone(relocation.target()), listRetained(ensemble, relocation.index())))
+                .thenComparingLong(relocation -> Hashing.murmur3_128()
+                        .hashString(ledgerId + "/" + relocation.target(), StandardCharsets.UTF_8)
+                        .asLong());
         return IntStream.range(0, ensemble.size())
-                .filter(index -> isReplaced(ensemble.get(index)) || repeatsMachine(ensemble, index))
                 .boxed()
-                .findFirst()
-                .flatMap(index -> target.map(bookie -> new Relocation(index, bookie)));
+                .flatMap(index ->
+                        listTargets(ensemble, index, ackQuorum).stream().map(target -> new Relocation(index, target)))
+                .min(order);
+    }
+
+    /** Returns the bookies that should take over the copy at {@code index}; none if it may stay. */
+    private List<BookieId> listTargets(List<BookieId> ensemble, int index, int ackQuorum) {
+        BookieId bookie = ensemble.get(index);
+        if (isReplaced(bookie) || repeatsMachine(ensemble, index)) {
+            return listCandidates(ensemble, index, COPY_COUNT);
+        }
+        List<Location> retained = listRetained(ensemble, index);
+        if (LedgerPlacement.countCopies(zones.getZone(bookie), retained) > 0) {
+            List<BookieId> inUnusedZones = listCandidates(ensemble, index, LedgerPlacement.MIN_ACK_QUORUM).stream()
+                    .filter(candidate -> !zones.getZone(candidate).isEmpty())
+                    .toList();
+            if (!inUnusedZones.isEmpty()) {
+                return inUnusedZones;
+            }
+        }
+        // BookKeeper's repair keeps the rule of an open ledger, so it finds no target once a whole zone is gone. A
+        // closed
+        // ledger acknowledges nothing, and needs only running copies in two zones.
+        if (departing.contains(bookie)
+                && listCandidates(ensemble, index, ackQuorum).isEmpty()) {
+            return listCandidates(ensemble, index, COPY_COUNT).stream()
+                    .filter(candidate -> ensemble.stream()
+                            .anyMatch(other -> !other.equals(bookie)
+                                    && machines.containsKey(other)
+                                    && !zones.getZone(other).equals(zones.getZone(candidate))))
+                    .toList();
+        }
+        return List.of();
+    }
+
+    private List<BookieId> listCandidates(List<BookieId> ensemble, int index, int ackQuorum) {
+        if (ensemble.stream().noneMatch(machines::containsKey)) {
+            // No bookie could supply the entries.
+            return List.of();
+        }
+        List<Location> retained = listRetained(ensemble, index);
+        return writable.stream()
+                .filter(bookie -> machines.containsKey(bookie)
+                        && zones.isEligible(bookie)
+                        && !ensemble.contains(bookie)
+                        && LedgerPlacement.canJoin(getLocation(bookie), retained, ackQuorum))
+                .toList();
+    }
+
+    private List<Location> listRetained(List<BookieId> ensemble, int movedIndex) {
+        return IntStream.range(0, ensemble.size())
+                .filter(index -> index != movedIndex)
+                .mapToObj(index -> getLocation(ensemble.get(index)))
+                .toList();
+    }
+
+    private Location getLocation(BookieId bookie) {
+        return new Location(machines.getOrDefault(bookie, bookie.getId()), zones.getZone(bookie));
     }
 
     private boolean repeatsMachine(List<BookieId> ensemble, int index) {
         String machine = machines.get(ensemble.get(index));
         return machine != null
                 && ensemble.subList(0, index).stream().map(machines::get).anyMatch(machine::equals);
+    }
+
+    private static Set<BookieId> collectIds(Stream<StorageMember> members) {
+        return members.map(member -> BookieId.parse(member.getBookieId())).collect(Collectors.toSet());
     }
 }

@@ -40,7 +40,7 @@ class BookieLatenciesTest {
             appendMillis[burst % 3] = 200;
             for (int seconds = 0; seconds < 4; seconds += 2) {
                 runForTwoSeconds(appendMillis);
-                assertThat(latencies.shouldRollOver(BOOKIES.subList(0, 3))).isFalse();
+                assertThat(latencies.shouldRollOver(BOOKIES.subList(0, 3), 2)).isFalse();
             }
             runForTwoSeconds(2, 2, 2);
         }
@@ -50,7 +50,7 @@ class BookieLatenciesTest {
     void ledgersLeaveABookieAfterTenLateSecondsAndReturnAfterItsProbation() {
         for (int seconds = 2; seconds <= 26; seconds += 2) {
             assertThat(runForTwoSeconds(2, seconds <= 10 ? 100 : 2, 2)).containsExactly(BOOKIES.get(1));
-            assertThat(latencies.shouldRollOver(BOOKIES.subList(0, 3))).isEqualTo(seconds >= 10 && seconds < 26);
+            assertThat(latencies.shouldRollOver(BOOKIES.subList(0, 3), 2)).isEqualTo(seconds >= 10 && seconds < 26);
         }
         for (int seconds = 0; seconds < 6; seconds += 2) {
             runForTwoSeconds(2, 2, 2);
@@ -62,8 +62,16 @@ class BookieLatenciesTest {
     void ledgerWithTwoLateBookiesRollsOverAtOnce() {
         runForTwoSeconds(100, 100, 2, 2, 2, 2);
 
-        assertThat(latencies.shouldRollOver(BOOKIES.subList(0, 3))).isTrue();
-        assertThat(latencies.shouldRollOver(BOOKIES.subList(1, 4))).isFalse();
+        assertThat(latencies.shouldRollOver(BOOKIES.subList(0, 3), 2)).isTrue();
+        assertThat(latencies.shouldRollOver(BOOKIES.subList(1, 4), 2)).isFalse();
+    }
+
+    @Test
+    void ledgerThatWaitsForEveryBookieLeavesOneLateBookieAtOnce() {
+        runForTwoSeconds(100, 2, 2, 2, 2, 2);
+
+        assertThat(latencies.shouldRollOver(BOOKIES.subList(0, 3), 3)).isTrue();
+        assertThat(latencies.shouldRollOver(BOOKIES.subList(1, 4), 3)).isFalse();
     }
 
     @Test

@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.client.DefaultBookieAddressResolver;
+import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.discover.RegistrationClient;
 import org.apache.bookkeeper.net.BookieId;
@@ -26,7 +27,13 @@ class BookieRegistrationTest {
                 RegistrationClient.class,
                 (_, _, _) -> CompletableFuture.completedFuture(new Versioned<>(registration, new LongVersion(0))));
         var placement = new MachineAwarePlacement();
-        placement.initialize(null, Optional.empty(), null, null, null, new DefaultBookieAddressResolver(registry));
+        placement.initialize(
+                new ClientConfiguration(),
+                Optional.empty(),
+                null,
+                null,
+                null,
+                new DefaultBookieAddressResolver(registry));
         return placement.isIncompatible(BookieId.parse("a:1"));
     }
 }

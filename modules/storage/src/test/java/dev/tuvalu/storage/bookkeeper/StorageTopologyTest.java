@@ -21,26 +21,29 @@ class StorageTopologyTest {
             Map.of(A1, "a", A2, "a", B, "b", C, "c"),
             Set.of(A1, A2, B, C),
             Set.of(A1, A2, B, C, MISSING),
-            Set.of(REPLACED));
+            Set.of(REPLACED),
+            StorageZones.NONE,
+            Set.of());
 
     @Test
     void relocatesTheSecondCopyOfOneMachineOrOneBookie() {
         for (List<BookieId> ensemble : List.of(List.of(A1, B, A2), List.of(A1, B, A1))) {
-            assertThat(topology.isMisplaced(ensemble)).isTrue();
-            assertThat(topology.planRelocation(1, ensemble)).contains(new Relocation(2, C));
+            assertThat(topology.isMisplaced(ensemble, 2)).isTrue();
+            assertThat(topology.planRelocation(1, ensemble, 2)).contains(new Relocation(2, C));
         }
     }
 
     @Test
     void relocatesTheCopyOfAReplacedDisk() {
-        assertThat(topology.isMisplaced(List.of(A1, REPLACED, B))).isTrue();
-        assertThat(topology.planRelocation(1, List.of(A1, REPLACED, B))).contains(new Relocation(1, C));
+        assertThat(topology.isMisplaced(List.of(A1, REPLACED, B), 2)).isTrue();
+        assertThat(topology.planRelocation(1, List.of(A1, REPLACED, B), 2)).contains(new Relocation(1, C));
     }
 
     @Test
     void leavesTheCopyOfAMissingMemberToAutoRecovery() {
-        assertThat(topology.isMisplaced(List.of(A1, MISSING, B))).isFalse();
-        assertThat(topology.isStable(List.of(A1, MISSING, B))).isFalse();
-        assertThat(topology.planRelocation(1, List.of(A1, MISSING, B))).isEmpty();
+        assertThat(topology.isMisplaced(List.of(A1, MISSING, B), 2)).isFalse();
+        assertThat(topology.planRelocation(1, List.of(A1, MISSING, B), 2)).isEmpty();
+        assertThat(topology.addDeparting(Set.of(MISSING)).planRelocation(1, List.of(A1, MISSING, B), 2))
+                .isEmpty();
     }
 }
