@@ -10,19 +10,25 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
 import org.apache.bookkeeper.bookie.AbstractLogCompactor;
 import org.apache.bookkeeper.bookie.DefaultEntryLogger;
 import org.apache.bookkeeper.bookie.EntryLogMetadata;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.storage.CompactionEntryLog;
 import org.apache.bookkeeper.bookie.storage.EntryLogScanner;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.commons.lang3.reflect.MethodUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** BookKeeper's entry logs, from which no entry is read or compacted unless it matches its checksum. */
 final class VerifyingEntryLogger extends DefaultEntryLogger {
@@ -35,6 +41,7 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
         void handleDamage() throws IOException;
     }
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(VerifyingEntryLogger.class);
     private static final int HEADER_BYTES = 1024;
 
     /** The IDs of the records that end a complete file and list its ledgers. They have no checksum. */
@@ -128,6 +135,31 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
                 position += Integer.BYTES + entry.limit();
             }
         }
+    }
+
+    /**
+     * Makes the output {@code X.log.Y.compacted} of each interrupted compaction the ordinary file {@code X.log}. The index
+     * may refer to that or to the source {@code Y.log}, which remains and is compacted again.
+     *
+     * <p>BookKeeper's own recovery would link the output under X in decimal, which is the name of a future file. Such a link
+     * of an earlier release is harmless after a start, because new IDs exceed those of all files. If it has taken the
+     * name {@code X.log}, the index refers to the output, so the output replaces it.
+     */
+    @Override
+    public Collection<CompactionEntryLog> incompleteCompactionLogs() {
+        try (DirectoryStream<Path> outputs = Files.newDirectoryStream(directory, "*.log.*.compacted")) {
+            for (Path output : outputs) {
+                String name = output.getFileName().toString();
+                DurableFiles.renamePath(output, directory.resolve(name.substring(0, name.indexOf('.')) + ".log"));
+                // A rename does nothing if both names are links to one file.
+                Files.deleteIfExists(output);
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Cannot yet complete an interrupted compaction in {}: {}", directory, e.toString());
+        }
+        // This deletes the outputs that were never complete.
+        super.incompleteCompactionLogs();
+        return List.of();
     }
 
     private Path getLogFile(long entryLogId) {

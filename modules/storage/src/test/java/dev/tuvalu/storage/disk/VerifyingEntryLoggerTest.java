@@ -14,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.storage.CompactionEntryLog;
 import org.apache.bookkeeper.bookie.storage.EntryLogScanner;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.LedgerMetadataFormat.DigestType;
@@ -34,13 +36,25 @@ class VerifyingEntryLoggerTest {
     private final List<Long> locations = new ArrayList<>();
     private boolean isDamageReported;
     private Path logFile;
+    private Path directory;
 
     @AutoClose
     private VerifyingEntryLogger logger;
 
     @BeforeEach
     void writeEntries(@TempDir Path directory) throws Exception {
-        Files.createDirectory(directory.resolve("current"));
+        this.directory = directory;
+        // The IDs from 0x1a have other names in decimal.
+        Files.writeString(Files.createDirectory(directory.resolve("current")).resolve("lastId"), "19\n");
+        openLogger();
+        for (int entryId = 0; entryId < 4; entryId++) {
+            locations.add(logger.addEntry(LEDGER_ID, createEntry(entryId)));
+        }
+        logger.flush();
+        logFile = directory.resolve("current/%x.log".formatted(locations.getFirst() >> 32));
+    }
+
+    private void openLogger() throws IOException {
         var configuration = new ServerConfiguration().setLedgerDirNames(new String[] {directory.toString()});
         var directories =
                 new LedgerDirsManager(configuration, new File[] {directory.toFile()}, new DiskChecker(0.999f, 0.999f));
@@ -58,11 +72,6 @@ class VerifyingEntryLoggerTest {
             }
         };
         logger = new VerifyingEntryLogger(configuration, directories, UnpooledByteBufAllocator.DEFAULT, owner);
-        for (int entryId = 0; entryId < 4; entryId++) {
-            locations.add(logger.addEntry(LEDGER_ID, createEntry(entryId)));
-        }
-        logger.flush();
-        logFile = directory.resolve("current/%x.log".formatted(locations.getFirst() >> 32));
     }
 
     @Test
@@ -90,6 +99,73 @@ class VerifyingEntryLoggerTest {
         assertThat(isDamageReported).isTrue();
         assertThatThrownBy(() -> logger.readEntry(LEDGER_ID, 1, locations.get(1)))
                 .isInstanceOf(IOException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void interruptedCompactionLeavesItsOutputUnderItsOwnNameOnly(boolean wasAvailable) throws Exception {
+        CompactionEntryLog compaction = logger.newCompactionLog(locations.getFirst() >> 32);
+        long location = writeOutput(compaction);
+        if (wasAvailable) {
+            compaction.makeAvailable();
+        }
+
+        restartAndRecover();
+
+        assertThat(listFileNames())
+                .contains("%x.log".formatted(compaction.getDstLogId()))
+                .doesNotContain("%d.log".formatted(compaction.getDstLogId()))
+                .noneMatch(name -> name.contains(".compact"));
+        assertThat(logger.getFlushedLogIds()).contains(compaction.getSrcLogId(), compaction.getDstLogId());
+        assertThat(logger.readEntry(LEDGER_ID, 3, location)).isEqualTo(createEntry(3));
+        assertThat(logger.readEntry(LEDGER_ID, 3, locations.get(3))).isEqualTo(createEntry(3));
+    }
+
+    @Test
+    void linkThatAnEarlierReleaseLeftUnderAFutureIdIsCollectedAndNeverReused() throws Exception {
+        long strayId = 0x26;
+        Files.createLink(logFile.resolveSibling("26.log"), logFile);
+
+        restartAndRecover();
+
+        assertThat(logger.getFlushedLogIds()).contains(strayId);
+        assertThat(logger.newCompactionLog(strayId).getDstLogId()).isGreaterThan(strayId);
+    }
+
+    @Test
+    void interruptedCompactionReplacesALinkThatAnEarlierReleaseLeftUnderItsName() throws Exception {
+        CompactionEntryLog compaction = logger.newCompactionLog(locations.getFirst() >> 32);
+        Files.createLink(logFile.resolveSibling("%x.log".formatted(compaction.getDstLogId())), logFile);
+        long location = writeOutput(compaction);
+        compaction.makeAvailable();
+
+        restartAndRecover();
+
+        assertThat(logger.readEntry(LEDGER_ID, 3, location)).isEqualTo(createEntry(3));
+    }
+
+    /** Returns the new location of entry 3. */
+    private static long writeOutput(CompactionEntryLog compaction) throws Exception {
+        long location = compaction.addEntry(LEDGER_ID, createEntry(3));
+        compaction.flush();
+        compaction.markCompacted();
+        return location;
+    }
+
+    /** Performs the steps on files of {@code TransactionalEntryLogCompactor.cleanUpAndRecover}. */
+    private void restartAndRecover() throws IOException {
+        logger.close();
+        openLogger();
+        for (CompactionEntryLog compaction : logger.incompleteCompactionLogs()) {
+            compaction.makeAvailable();
+            compaction.finalizeAndCleanup();
+        }
+    }
+
+    private List<String> listFileNames() throws IOException {
+        try (Stream<Path> files = Files.list(directory.resolve("current"))) {
+            return files.map(file -> file.getFileName().toString()).toList();
+        }
     }
 
     private void overwriteInt(long location, int value) throws IOException {
