@@ -19,6 +19,7 @@ from checker.flood import DEFAULT_CLIENT_COUNT, Flood
 from checker.history import CheckerError, Header, HistoryWriter, read_faults, read_history
 from checker.local.cluster import LocalCluster, read_cluster_access, reserve_base_port, run_tuvalu
 from checker.local.schedule import TOPOLOGIES, ScheduleSettings, run_schedule
+from checker.local.zone_faults import ZONE_COUNT
 from checker.recording.connection import ClusterAccess
 from checker.recording.recorder import RecordingSettings, record_history
 from checker.report import Criteria, report_history
@@ -80,6 +81,7 @@ def run_local_faults(arguments: argparse.Namespace) -> bool:
     schedule = ScheduleSettings(
         seed=arguments.seed,
         topology=arguments.topology,
+        zone_count=arguments.zones,
         base_port=arguments.base_port or reserve_base_port(),
         overrides=arguments.set,
         fault_names=arguments.faults,
@@ -201,6 +203,7 @@ def _create_parser() -> argparse.ArgumentParser:
     run.add_argument("faults", nargs="*", help="fault names, in order (default: every fault, in the seed's order)")
     run.add_argument("--seed", type=int, default=1, help="selects the order, nodes and durations (default: 1)")
     run.add_argument("--topology", choices=TOPOLOGIES, default="full")
+    run.add_argument("--zones", type=int, choices=[ZONE_COUNT], help="passed to tuvalu up; adds the faults of zones")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to tuvalu up")
     run.add_argument("--dir", type=Path, help="an empty directory (default: temporary, kept after a failure)")
     run.add_argument("--base-port", type=int, help="default: a free range")

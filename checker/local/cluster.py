@@ -81,6 +81,9 @@ class LocalCluster:
             return [name for name in self.get_node_names("replica") if (name in SCORER_NAMES) == (role == "scorer")]
         return [node["name"] for node in _read_description(self.directory)["nodes"] if role in (None, node["role"])]
 
+    def get_zone_names(self, zone: str) -> list[str]:
+        return [node["name"] for node in _read_description(self.directory)["nodes"] if node.get("zone") == zone]
+
     def get_url(self, name: str) -> str:
         return str(self._read_node(name)["url"])
 

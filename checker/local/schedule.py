@@ -12,6 +12,7 @@ from checker.local.cluster import SCORER_NAMES, LocalCluster, read_cluster_acces
 from checker.local.dormant_faults import DormantFaultInjector
 from checker.local.erasure import check_deleted_users_erased
 from checker.local.faults import FaultInjector
+from checker.local.zone_faults import ZoneFaultInjector
 from checker.recording.connection import ConnectionPool
 from checker.recording.filler_traffic import FillerTraffic
 from checker.recording.final_read import retry_until_success
@@ -45,6 +46,7 @@ class ScheduleSettings:
 
     seed: int
     topology: str
+    zone_count: int | None
     base_port: int
     overrides: list[str]
     fault_names: list[str]
@@ -62,6 +64,8 @@ def run_schedule(
     disks = DormantFaultInjector(cluster, generator, "holder" if has_scorers else "replica", recording.max_lag_s)
     if recording.has_dormant_rows:
         faults |= disks.get_faults()
+    if schedule.zone_count:
+        faults |= ZoneFaultInjector(cluster, generator, recording.timeout_s).get_faults()
     if unknown_names := set(schedule.fault_names) - faults.keys():
         raise CheckerError(f"unknown faults {sorted(unknown_names)}; expected some of {', '.join(faults)}")
     fault_names = schedule.fault_names or generator.sample(list(faults), len(faults))
@@ -106,6 +110,7 @@ def run_schedule(
     options = [
         f"--base-port={schedule.base_port}",
         *TOPOLOGIES[schedule.topology],
+        *([f"--zones={schedule.zone_count}"] if schedule.zone_count else []),
         *(f"--set={override}" for override in overrides),
     ]
     try:
