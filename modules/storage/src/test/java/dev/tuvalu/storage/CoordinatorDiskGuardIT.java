@@ -18,6 +18,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
+import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -51,6 +53,12 @@ class CoordinatorDiskGuardIT {
         EMPTY_DISK,
         OLD_COPY,
         OLD_SNAPSHOT
+    }
+
+    enum Interruption {
+        KILL,
+        FAILED_WRITE,
+        BEFORE_EPOCH_CHANGE
     }
 
     @BeforeAll
@@ -146,6 +154,32 @@ class CoordinatorDiskGuardIT {
         assertThat(damaged.readLog()).contains("is damaged", snapshot.getFileName() + " is corrupt");
         intact.kill();
         assertThat(readValue()).isEqualTo("in the snapshot");
+    }
+
+    /** The last write is only on the two coordinators that have the files of an interrupted snapshot. */
+    @ParameterizedTest
+    @EnumSource
+    void interruptedSnapshotsKeepTheData(Interruption interruption) throws Exception {
+        lagging.kill();
+        writeValue("acknowledged");
+        cluster.killAll();
+        for (NodeProcess coordinator : List.of(intact, damaged)) {
+            Path directory = coordinator.getDataDirectory().resolve("zookeeper/version-2");
+            long zxid = new FileTxnLog(directory.toFile()).getLastLoggedZxid();
+            String name = Util.makeSnapshotName(zxid);
+            switch (interruption) {
+                case KILL -> Files.write(directory.resolve(name + ".tmp"), new byte[200]);
+                case FAILED_WRITE -> Files.write(directory.resolve(name), new byte[200]);
+                case BEFORE_EPOCH_CHANGE ->
+                    Files.writeString(
+                            directory.resolve("currentEpoch"), Long.toString(ZxidUtils.getEpochFromZxid(zxid) - 1));
+            }
+        }
+
+        cluster.startAll();
+
+        assertThat(readValue()).isEqualTo("acknowledged");
+        assertThat(intact.readLog() + damaged.readLog()).doesNotContain("is damaged");
     }
 
     /** The last write is on two coordinators, and the one with the intact copy starts after the others. */

@@ -13,11 +13,9 @@ import dev.tuvalu.storage.disk.DiskStalls;
 import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
 import dev.tuvalu.storage.disk.ProcessRestart;
-import dev.tuvalu.storage.disk.TransactionLogRepair;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -45,7 +43,6 @@ public final class QuorumMember {
     /** Long enough for every peer to learn whether its disk is old, and to report that. */
     private static final Duration REPORT_EXCHANGE_DURATION = Duration.ofSeconds(2);
 
-    private static final String DATA_SUBDIRECTORY = "version-2";
     private static final int RETAINED_SNAPSHOT_COUNT = 3;
     private static final int PURGE_INTERVAL_HOURS = 1;
 
@@ -58,6 +55,7 @@ public final class QuorumMember {
     private final CounterReader storageCounters;
     private final Path directory;
     private final FileChannel directoryLock;
+    private final CoordinatorFiles files;
     private final DiskRecord record;
     private final QuorumPeerConfig configuration;
     private final VotingGuard guard;
@@ -87,21 +85,20 @@ public final class QuorumMember {
         directory = settings.dataDirectory().resolve("zookeeper");
         DurableFiles.createDirectories(directory);
         String node = GuardedQuorumPeer.getNodeName(serverId);
-        Optional<DiskRecord> stored = repairTransactionLog();
+        files = new CoordinatorFiles(directory);
+        Optional<DiskRecord> stored = files.repairTransactionLog();
         record = stored.orElse(DiskRecord.createInitial(node, ""));
         if (!record.node().equals(node)) {
             throw new IOException("%s belongs to %s, but this node is %s in cluster.coordinators"
                     .formatted(directory, record.node(), node));
         }
         configuration = ZooKeeperConfigurations.createServerConfiguration(storage, settings, serverId, directory);
-        if (hasData()) {
-            discardDamagedData();
-        }
+        files.prepareHistory(/* isOnlyCoordinator= */ storage.coordinators().size() == 1);
         // A disk with a record has been part of a cluster, even if its data is gone.
         boolean createsCluster = settings.createCluster() && stored.isEmpty();
         guard = new VotingGuard(
-                storage.coordinators().size(), stored, hasData(), createsCluster, Ticker.systemTicker());
-        if (storage.coordinators().size() == 1 && !hasData() && !createsCluster) {
+                storage.coordinators().size(), stored, files.hasData(), createsCluster, Ticker.systemTicker());
+        if (storage.coordinators().size() == 1 && !files.hasData() && !createsCluster) {
             throw new IOException(directory
                     + (stored.isEmpty()
                             ? " is empty; set node.create_cluster=true to create a new cluster"
@@ -181,41 +178,6 @@ public final class QuorumMember {
                 ProcessRestart.restartIfDiskIsFull(directory, e);
             }
         });
-    }
-
-    /** Returns the disk's record, which tells afterwards whether the discarded records might have been acknowledged. */
-    private Optional<DiskRecord> repairTransactionLog() throws IOException {
-        Optional<DiskRecord> stored = DiskRecord.read(directory);
-        var repair = new TransactionLogRepair(directory.resolve(DATA_SUBDIRECTORY));
-        if (stored.isPresent() && repair.hasDataAfterDamage()) {
-            stored = stored.map(DiskRecord::markUnproven);
-            stored.orElseThrow().write(directory);
-        }
-        repair.removeDamage();
-        return stored;
-    }
-
-    /** Moves files with a gap in their history aside, so that this server starts empty and copies the leader's data. */
-    private void discardDamagedData() throws IOException {
-        Optional<String> damage = StoredHistory.findDamage(directory);
-        if (damage.isEmpty()) {
-            return;
-        }
-        Path data = directory.resolve(DATA_SUBDIRECTORY);
-        if (storage.coordinators().size() == 1) {
-            throw new IOException("%s is damaged, and no other coordinator has a copy; restore a backup. %s"
-                    .formatted(data, damage.get()));
-        }
-        Path target = directory.resolve("damaged-" + System.currentTimeMillis());
-        LOGGER.error(
-                "{} is damaged, so this coordinator moves it to {} and starts empty. {}", data, target, damage.get());
-        DurableFiles.renamePath(data, target);
-    }
-
-    /** A server's epoch is 0 until it has been part of a quorum. */
-    private boolean hasData() throws IOException {
-        Path epochFile = directory.resolve(DATA_SUBDIRECTORY).resolve(QuorumPeer.CURRENT_EPOCH_FILENAME);
-        return Files.exists(epochFile) && !Files.readString(epochFile).strip().equals("0");
     }
 
     private void runPeer() throws Exception {

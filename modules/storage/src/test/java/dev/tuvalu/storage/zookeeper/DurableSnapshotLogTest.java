@@ -1,9 +1,11 @@
 package dev.tuvalu.storage.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +16,7 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordedMethod;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +51,27 @@ class DurableSnapshotLogTest {
         saveSnapshot.call();
 
         assertWritesSnapshotDurably(saveSnapshot);
+    }
+
+    @Test
+    void failedWriteKeepsTheSnapshotThatItWouldReplace() throws Exception {
+        Path snapshot =
+                files.save(new DataTree(), new ConcurrentHashMap<>(), false).toPath();
+        byte[] expectedContent = Files.readAllBytes(snapshot);
+        var failingTree = new DataTree() {
+            @Override
+            public void serialize(OutputArchive archive, String tag) throws IOException {
+                // A kill at this point leaves the same files.
+                assertThat(files.findNRecentSnapshots(2)).containsExactly(snapshot.toFile());
+                throw new IOException("No space left on device");
+            }
+        };
+
+        assertThatThrownBy(() -> files.save(failingTree, new ConcurrentHashMap<>(), false))
+                .hasMessage("No space left on device");
+
+        assertThat(files.getSnapDir().list()).containsExactly("snapshot.0");
+        assertThat(snapshot).hasBinaryContent(expectedContent);
     }
 
     private void assertWritesSnapshotDurably(Callable<?> action) throws Exception {

@@ -69,6 +69,24 @@ class StoredHistoryTest {
     }
 
     @Test
+    void acceptsATruncatedSnapshotThatTheLogsReplace() throws IOException {
+        Files.write(resolveFile("snapshot.300000004"), new byte[200]);
+        assertThat(StoredHistory.readLastZxid(directory)).isEqualTo(0x400000002L);
+    }
+
+    @Test
+    void findsATruncatedSnapshotAfterTheEndOfTheLogs() throws IOException {
+        Files.write(resolveFile("snapshot.400000003"), new byte[200]);
+        assertDamage("snapshot.400000003 is corrupt");
+    }
+
+    @Test
+    void ignoresATruncatedSnapshotThatWasNeverRenamed() throws IOException {
+        Files.write(resolveFile("snapshot.500000001.tmp"), new byte[200]);
+        assertThat(StoredHistory.readLastZxid(directory)).isEqualTo(0x400000002L);
+    }
+
+    @Test
     void findsADeletedSnapshot() throws IOException {
         Files.delete(resolveFile(NEWEST_SNAPSHOT));
         assertDamage("zxid 0x300000001 differs");
