@@ -129,7 +129,7 @@
       <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
-        <version>1.6.0-1</version>
+        <version>1.6.0-2</version>
         <!-- Only the native libraries of Linux and macOS: 1 MB in place of 6. -->
         <classifier>cloud</classifier>
       </dependency>

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -32,11 +31,7 @@ final class ParquetRecordReader implements RecordReader {
     /** Up to this magnitude, a float holds every integer. */
     private static final float MAX_EXACT_FLOAT = (1 << 24) - 1;
 
-    /** A page header with a wrong size makes the library loop. */
-    static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
-
     private final Path path;
-    private final StallWatchdog watchdog;
     private final Columns columns;
     private final ParquetFileReader file;
     private final List<String> columnNames;
@@ -54,9 +49,7 @@ final class ParquetRecordReader implements RecordReader {
     private final Map<Integer, List<String>> elementsByColumn = new HashMap<>();
     private long rowNumber;
 
-    private ParquetRecordReader(Path path, ParquetFileReader file, Columns columns, StallWatchdog watchdog)
-            throws IOException {
-        this.watchdog = watchdog;
+    private ParquetRecordReader(Path path, ParquetFileReader file, Columns columns) throws IOException {
         this.path = path;
         this.columns = columns;
         this.file = file;
@@ -85,35 +78,25 @@ final class ParquetRecordReader implements RecordReader {
                 .mapToObj(position -> position < rootNodes.size() ? columnNames.get(position) : labelsStructName)
                 .distinct()
                 .toArray(String[]::new);
-        // The library misreads the page offset of a list in an empty row group, and has no filter for such groups.
-        file.getFileMetaData().rowGroups().removeIf(rowGroup -> rowGroup.numRows() == 0);
-        rows = watchdog.runCall(() ->
-                file.buildRowReader().projection(createProjection(usedNames)).build());
+        try {
+            rows = file.buildRowReader()
+                    .projection(ColumnProjection.columns(usedNames))
+                    .build();
+        } catch (IOException error) {
+            throw createReadError(path, error);
+        }
     }
 
-    /**
-     * The library resolves a plain name at every depth, and one with a dot as a path from the root. So a trailing dot selects the top-level
-     * column, and no path selects one whose own name has a dot.
-     */
-    private static ColumnProjection createProjection(String[] names) {
-        return Arrays.stream(names).anyMatch(name -> name.contains("."))
-                ? ColumnProjection.all()
-                : ColumnProjection.columns(
-                        Arrays.stream(names).map(name -> name + ".").toArray(String[]::new));
-    }
-
-    static ParquetRecordReader openFile(Path path, Columns columns, Duration stallTimeout) throws IOException {
+    static ParquetRecordReader openFile(Path path, Columns columns) throws IOException {
         ParquetFileReader file;
         try {
             file = ParquetFileReader.open(InputFile.of(path));
         } catch (IOException | RuntimeException error) {
             throw createReadError(path, error);
         }
-        var watchdog = new StallWatchdog(stallTimeout);
         try {
-            return new ParquetRecordReader(path, file, columns, watchdog);
+            return new ParquetRecordReader(path, file, columns);
         } catch (IOException | RuntimeException error) {
-            watchdog.close();
             file.close();
             Throwables.throwIfInstanceOf(error, IOException.class);
             throw createReadError(path, error);
@@ -123,7 +106,7 @@ final class ParquetRecordReader implements RecordReader {
     @Override
     public boolean readRecord() throws IOException {
         try {
-            if (!watchdog.runCall(rows::hasNext)) {
+            if (!rows.hasNext()) {
                 // Some damage to the metadata makes the library end early without an error.
                 long expectedRowCount = file.getFileMetaData().numRows();
                 checkState(rowNumber == expectedRowCount, "read %s rows; expected %s", rowNumber, expectedRowCount);
@@ -148,7 +131,7 @@ final class ParquetRecordReader implements RecordReader {
                 }
             }
             return true;
-        } catch (RuntimeException error) {
+        } catch (IOException | RuntimeException error) {
             throw createReadError(path, error);
         }
     }
@@ -175,8 +158,7 @@ final class ParquetRecordReader implements RecordReader {
 
     @Override
     public void close() throws IOException {
-        try (file;
-                watchdog) {
+        try (file) {
             rows.close();
         }
     }

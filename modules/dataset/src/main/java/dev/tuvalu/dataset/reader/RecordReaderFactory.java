@@ -42,7 +42,7 @@ record RecordReaderFactory(RecordType type, InputOptions options, Notices notice
         InputStream rawContent = new BufferedInputStream(progress.countBytes(bytes), BUFFER_BYTES);
         if (InputFiles.isRegularFile(path) && isParquet(peekSignature(rawContent))) {
             checkNoHeaderOption(fileName, "Parquet");
-            return ParquetRecordReader.openFile(path, type.getColumns(), ParquetRecordReader.STALL_TIMEOUT);
+            return ParquetRecordReader.openFile(path, type.getColumns());
         }
         byte[] signature;
         BufferedReader text;

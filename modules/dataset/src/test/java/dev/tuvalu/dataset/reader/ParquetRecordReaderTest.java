@@ -12,7 +12,6 @@ import dev.tuvalu.dataset.sort.SortedEvents;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixtures come from another implementation of the format, through {@code parquet/generate.py}. */
 class ParquetRecordReaderTest {
@@ -88,7 +86,6 @@ class ParquetRecordReaderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A used name with a dot disables the projection", withExceptions = IOException.class)
     void ignoresTheCodecOfAnUnusedColumnBesideANameWithADot() throws IOException {
         assertThat(readEvents(List.of("viewer.id", "clip"), locateFixture("dotted-name-brotli")))
                 .isEqualTo(EXPECTED_EVENTS);
@@ -117,7 +114,7 @@ class ParquetRecordReaderTest {
 
     @Test
     @Timeout(120)
-    void refusesAPageHeaderOnWhichTheLibraryLoops() throws IOException {
+    void refusesAPageHeaderWithAWrongSizeWithoutLooping() throws IOException {
         byte[] content = Files.readAllBytes(locateFixture("snappy-row-groups"));
         // A byte of the first page header, which belongs to the column "title".
         content[23] ^= 1;
@@ -126,8 +123,12 @@ class ParquetRecordReaderTest {
         columns.addOptionalColumn("title");
 
         assertThatIOException()
-                .isThrownBy(() -> ParquetRecordReader.openFile(file, columns, Duration.ofSeconds(1)))
-                .withMessageContaining("is damaged (decoding made no progress");
+                .isThrownBy(() -> {
+                    try (var reader = ParquetRecordReader.openFile(file, columns)) {
+                        reader.readRecord();
+                    }
+                })
+                .withMessageContaining("is damaged");
     }
 
     @Test
