@@ -36,8 +36,6 @@ public final class BatchEncoder {
                 .build();
         Fingerprint fingerprint = Fingerprint.compute(hashed);
         RoutingHash routingHash = RoutingHash.compute(hashed);
-        SendEventsRequest saved = SkippedActionFilter.removeEvents(hashed);
-        Column[] savedColumns = saved.getColumnsList().toArray(Column[]::new);
         var batch = StoredBatch.newBuilder()
                 .setRoutingHashHigh(routingHash.high())
                 .setRoutingHashLow(routingHash.low())
@@ -48,13 +46,13 @@ public final class BatchEncoder {
                 .setSourceEndOffset(request.getSource().getEndOffset())
                 .addAllSourceExcludedOffsets(request.getSource().getExcludedOffsetsList())
                 .addAllSourceExcludedChecksums(request.getSource().getExcludedChecksumsList())
-                .setIds(encodeIds(savedColumns))
-                .setIdCounts(encodeIdCounts(schema, savedColumns, EventOutcomes.countEvents(saved)))
-                .setWeights(encodeWeights(saved));
+                .setIds(encodeIds(columns))
+                .setIdCounts(encodeIdCounts(schema, columns, EventOutcomes.countEvents(request)))
+                .setWeights(encodeWeights(request));
         if (request.getSource().hasEpoch()) {
             batch.setSourceEpoch(request.getSource().getEpoch());
         }
-        setLabels(schema, saved, batch);
+        setLabels(schema, request, batch);
         return batch.build();
     }
 
@@ -62,9 +60,7 @@ public final class BatchEncoder {
     static @Nullable TuvaluException checkActions(Schema schema, SendEventsRequest request) {
         for (int action = 0; action < request.getActionNamesCount(); action++) {
             String name = request.getActionNames(action);
-            if (!name.equals(EventOutcomes.NO_ACTION)
-                    && !schema.actionLabels().containsKey(name)
-                    && !request.getSkippedActionsList().contains(name)) {
+            if (!name.equals(EventOutcomes.NO_ACTION) && !schema.actionLabels().containsKey(name)) {
                 int event = Bytes.indexOf(request.getActions().toByteArray(), (byte) action);
                 return ErrorMessages.createInvalidArgument(
                         event < 0 ? "action_names[" + action + "]" : "events[" + event + "].action",

@@ -251,7 +251,7 @@ public final class IngestNode implements IngestService {
         StoredBatch batch = deadlines.addDeadline(BatchEncoder.encodeBatch(schema, request));
         int index = selectPartition(batch);
         // A leader fences an offset beyond its log's end, unless the batch is a duplicate.
-        StoredBatch routed = request.getCheckOnly() || actionError != null
+        StoredBatch routed = actionError != null
                 ? batch.toBuilder().setObservedOffset(Long.MAX_VALUE).build()
                 : SourceRequests.addObservedOffset(
                         batch, index, request.getSource().getObservedToken());

@@ -12,6 +12,7 @@ import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -25,27 +26,6 @@ final class ConditionalRequestTest {
     private final IngestCluster cluster = new IngestCluster(1, 2, "cluster.partitions = 1, ingest.retry_horizon = 10s");
     private final IngestCluster.Node node = cluster.nodes.getLast();
     private final IngestNode ingest = node.ingest;
-
-    @Test
-    void checkReportsWhetherABatchWasSavedAndSavesNothing() {
-        SendEventsRequest check = BATCH.toBuilder().setCheckOnly(true).build();
-
-        assertThat(cluster.awaitValue(ingest.sendEvents(check)).getFenced()).isTrue();
-        assertThat(cluster.awaitValue(ingest.sendEvents(BATCH)).getDuplicate()).isFalse();
-        assertThat(cluster.awaitValue(ingest.sendEvents(check)).getDuplicate()).isTrue();
-    }
-
-    @Test
-    void batchWithOnlySkippedEventsMakesItsOriginalADuplicate() {
-        SendEventsRequest original =
-                BATCH.toBuilder().setActionNames(0, "removed").build();
-
-        cluster.awaitToken(ingest.sendEvents(
-                original.toBuilder().addSkippedActions("removed").build()));
-
-        assertThat(cluster.awaitValue(ingest.sendEvents(original)).getDuplicate())
-                .isTrue();
-    }
 
     @Test
     void attemptThatArrivesAfterItsDeadlineIsNotLogged() {
@@ -101,15 +81,21 @@ final class ConditionalRequestTest {
     }
 
     @Test
-    void deposedLeaderDoesNotReportASavedBatchAsUnsaved() {
+    void deposedLeaderDoesNotRefuseTheRetryOfABatchWithARemovedAction() {
         IngestCluster.Node deposed = deposeLeader();
-        cluster.sendBatch(node, BATCH);
+        SendEventsRequest batch = BATCH.toBuilder().setActionNames(0, "removed").build();
+        cluster.awaitLeadership(node);
+        // The internal call does not check actions, so it saves the batch as if its action still existed.
+        cluster.awaitValue(cluster.call(
+                node,
+                LeaderMethods.APPEND_BATCH,
+                BatchEncoder.encodeBatch(node.process.getContext().schema(), batch),
+                Duration.ofSeconds(5)));
 
-        var check =
-                deposed.ingest.sendEvents(BATCH.toBuilder().setCheckOnly(true).build());
+        var retry = deposed.ingest.sendEvents(batch);
         resumeLeader(deposed);
 
-        assertThat(cluster.awaitValue(check).getDuplicate()).isTrue();
+        assertThat(cluster.awaitValue(retry).getDuplicate()).isTrue();
     }
 
     @Test

@@ -27,11 +27,7 @@ record OutcomeValidator(List<String> objectives, Supplier<Set<String>> actionNam
             }
             validateLabels(labels, hasLabel);
         }
-        RequestValidator.validateRange("skipped_actions", request.getSkippedActionsCount(), Limits.MAX_ACTION_NAMES);
-        if (request.getSkippedActionsList().contains(EventOutcomes.NO_ACTION)) {
-            throw createInvalidArgument("skipped_actions", "has the empty string; expected names of actions");
-        }
-        validateActions(request.getActionNamesList(), request.getSkippedActionsList(), request.getActions(), hasLabel);
+        validateActions(request.getActionNamesList(), request.getActions(), hasLabel);
         if (request.getWeightsCount() > 0) {
             validateLength("weights", request.getWeightsCount(), eventCount);
         }
@@ -79,16 +75,12 @@ record OutcomeValidator(List<String> objectives, Supplier<Set<String>> actionNam
         }
     }
 
-    private void validateActions(
-            List<String> names, List<String> skippedNames, ByteString actions, boolean[] hasLabel) {
+    private void validateActions(List<String> names, ByteString actions, boolean[] hasLabel) {
         if (!actions.isEmpty() || !names.isEmpty()) {
             RequestValidator.validateCount("action_names", names.size(), Limits.MAX_ACTION_NAMES);
         }
         int noActionIndex = objectives.isEmpty() ? -1 : names.indexOf(EventOutcomes.NO_ACTION);
         var isValidated = new boolean[names.size()];
-        for (int nameIndex = 0; nameIndex < isValidated.length; nameIndex++) {
-            isValidated[nameIndex] = skippedNames.contains(names.get(nameIndex));
-        }
         for (int event = 0; event < hasLabel.length; event++) {
             int nameIndex = actions.isEmpty() ? noActionIndex : Byte.toUnsignedInt(actions.byteAt(event));
             if (nameIndex >= isValidated.length) {

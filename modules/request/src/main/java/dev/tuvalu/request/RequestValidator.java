@@ -45,12 +45,15 @@ public final class RequestValidator {
     }
 
     public void validateEvents(SendEventsRequest request) {
+        // Ignoring these fields would train events that their sender has excluded.
+        if (request.getCheckOnly() || request.getSkippedActionsCount() > 0) {
+            throw createInvalidArgument(
+                    request.getCheckOnly() ? "check_only" : "skipped_actions",
+                    "is no longer supported; use the \"tuvalu replay\" of the cluster's release");
+        }
         int eventCount = EventOutcomes.countEvents(request);
         if (request.hasSource()) {
             validateSource(request.getSource(), eventCount);
-            if (request.getCheckOnly()) {
-                throw createInvalidArgument("check_only", "is set; expected a batch without a source");
-            }
             validateTokenSyntax(request.getSource().getObservedToken(), "source.observed_token");
         } else {
             validateBatchId(request.getBatchId());

@@ -111,14 +111,16 @@ class JsonEventDecoderTest {
     }
 
     @Test
-    void skippedActionNeedsANameButNoConfiguration() {
-        SendEventsRequest.Builder request =
-                decodeEvents(SKIPPED).events().toBuilder().setBatchId("any").setActionNames(0, "removed");
+    void fieldsThatExcludedEventsInEarlierReleasesAreRefused() {
+        SendEventsRequest request =
+                decodeEvents(SKIPPED).events().toBuilder().setBatchId("any").build();
+        validator.validateEvents(request);
 
-        validator.validateEvents(request.addSkippedActions("removed").build());
-
-        assertThatThrownBy(() ->
-                        validator.validateEvents(request.addSkippedActions("").build()))
+        assertThatThrownBy(() -> validator.validateEvents(
+                        request.toBuilder().setCheckOnly(true).build()))
+                .hasMessageStartingWith("check_only");
+        assertThatThrownBy(() -> validator.validateEvents(
+                        request.toBuilder().addSkippedActions("skip").build()))
                 .hasMessageStartingWith("skipped_actions");
     }
 
