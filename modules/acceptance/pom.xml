@@ -65,7 +65,6 @@
           <environmentVariables>
             <!-- Several clusters run at once, and each of their nodes could otherwise grow to 2 GB. -->
             <TUVALU_JAVA_OPTS>-Xmx1g</TUVALU_JAVA_OPTS>
-            <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>
           </environmentVariables>
           <systemPropertyVariables>
             <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>

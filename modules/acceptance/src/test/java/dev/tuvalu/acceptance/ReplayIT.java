@@ -11,10 +11,8 @@ import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.client.NodeClient;
 import java.io.IOException;
 import java.io.Writer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -127,32 +125,38 @@ class ReplayIT {
 
     @Test
     @Order(4)
-    void waitsForAnotherReplayOfTheSameInput() throws Exception {
-        Path events =
-                Files.writeString(directory.resolve("one.csv"), "user,clip,author,category,action\n1,1,1,1,like\n");
-        Path stateDirectory = directory.resolve("state");
-        Path errorFile = directory.resolve("replay.err");
-        ProcessBuilder replay = CommandResult.prepareTuvalu(
-                "replay", events, "--dir", cluster.getLocalCluster().getDirectory());
-        replay.environment().put("XDG_STATE_HOME", stateDirectory.toString());
-        CommandResult.runProcess(replay).assertSuccess();
-
-        Process second;
-        try (Stream<Path> files = Files.walk(stateDirectory)
-                        .filter(Files::isRegularFile)
-                        .filter(file -> !file.toString().endsWith(".actions"));
-                var progress = FileChannel.open(files.findAny().orElseThrow(), StandardOpenOption.WRITE);
-                var _ = progress.lock()) {
-            second = replay.redirectError(errorFile.toFile()).start();
-            await().atMost(Duration.ofMinutes(3))
-                    .until(() ->
-                            !second.isAlive() || Files.readString(errorFile).contains("Waiting for the end"));
-            assertThat(second.isAlive()).isTrue();
+    void resumesAfterAKillInTwoConcurrentRunsAndAfterARewindingRestore() throws Exception {
+        Path events = directory.resolve("events.csv");
+        Path snapshot = directory.resolve("snapshot");
+        long trainedCount = (long) EVENT_COUNT * replayCount++;
+        Process killed = CommandResult.prepareTuvalu(
+                        "replay",
+                        events,
+                        "--event-rate",
+                        200,
+                        "--dir",
+                        cluster.getLocalCluster().getDirectory())
+                .start();
+        try {
+            waitForTrainedEvents(trainedCount);
+            cluster.runCommand("snapshot", snapshot).assertSuccess();
+        } finally {
+            killed.destroyForcibly().waitFor();
         }
 
-        assertThat(second.waitFor()).isZero();
-        assertThat(cluster.readRows("trainer-0", "user", List.of(1L)).getEventCountsList())
-                .containsExactly(1L);
+        var concurrent =
+                new FutureTask<>(() -> cluster.runCommand("replay", events, "--event-rate", 4 * EVENTS_PER_SECOND));
+        Thread.startVirtualThread(concurrent);
+        cluster.runCommand("replay", events, "--event-rate", 3 * EVENTS_PER_SECOND)
+                .assertSuccess();
+        concurrent.get().assertSuccess();
+        assertExactCounts();
+
+        cluster.runCommand("restore", snapshot, "--rewind-sources").assertSuccess();
+        CommandResult resumed = cluster.runCommand("replay", events);
+        resumed.assertSuccess();
+        assertThat(resumed.output()).contains("events are duplicates").doesNotStartWith("0 events");
+        assertExactCounts();
     }
 
     private static void writeEvents() throws IOException {
@@ -182,13 +186,17 @@ class ReplayIT {
                 "--replay-id",
                 replayCount));
         Thread.startVirtualThread(replay);
+        waitForTrainedEvents(trainedCount + EVENT_COUNT / 10);
+        return replay;
+    }
+
+    /** Returns once the cluster has trained more than {@code eventCount} events. */
+    private static void waitForTrainedEvents(long eventCount) throws IOException {
         try (NodeClient trainer = cluster.connectNode("trainer-1")) {
             await().atMost(Duration.ofMinutes(3))
                     .ignoreExceptions()
-                    .until(() ->
-                            trainer.getStatus().join().getDense().getEventCounts(0) > trainedCount + EVENT_COUNT / 10);
+                    .until(() -> trainer.getStatus().join().getDense().getEventCounts(0) > eventCount);
         }
-        return replay;
     }
 
     private static void assertExactCounts() throws IOException {

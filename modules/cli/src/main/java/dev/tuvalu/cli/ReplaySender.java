@@ -1,30 +1,82 @@
 package dev.tuvalu.cli;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.client.CallListener;
 import dev.tuvalu.client.ResendDetector;
 import dev.tuvalu.loadgen.connection.BatchSender;
-import dev.tuvalu.replay.FileReplayer.Delivery;
+import dev.tuvalu.loadgen.connection.Calls;
+import dev.tuvalu.replay.ReplayCluster;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** Sends one batch of a replay, and classifies its acknowledgement. */
-final class ReplaySender {
-    private ReplaySender() {}
+/**
+ * Makes the calls of a replay, and retries each until {@link BatchSender#TIMEOUT}. The timeout restarts with each {@code
+ * OVERLOADED}, because a snapshot refuses the batches of sources for as long as it reads rows.
+ */
+final class ReplaySender implements ReplayCluster {
+    private static final Duration NOTICE_INTERVAL = Duration.ofSeconds(30);
 
-    static CompletableFuture<Delivery> sendBatch(Function<CallListener, CompletableFuture<TokenResponse>> call) {
-        var resends = new ResendDetector();
-        return BatchSender.sendUntilAcknowledged(() -> resends.observeCall(call), BatchSender.TIMEOUT)
-                .thenApply(response -> classifyResponse(response, resends));
+    private final Supplier<CompletableFuture<SourceList>> listSources;
+    private final BiFunction<SendEventsRequest, CallListener, CompletableFuture<TokenResponse>> sendEvents;
+    private final Consumer<String> printNotice;
+    private final Ticker ticker;
+    private final Stopwatch sinceNotice;
+
+    ReplaySender(
+            Supplier<CompletableFuture<SourceList>> listSources,
+            BiFunction<SendEventsRequest, CallListener, CompletableFuture<TokenResponse>> sendEvents,
+            Consumer<String> printNotice,
+            Ticker ticker) {
+        this.listSources = listSources;
+        this.sendEvents = sendEvents;
+        this.printNotice = printNotice;
+        this.ticker = ticker;
+        this.sinceNotice = Stopwatch.createUnstarted(ticker);
     }
 
-    private static Delivery classifyResponse(TokenResponse response, ResendDetector resends) {
-        if (response.getFenced()) {
-            return Delivery.ABSENT;
+    @Override
+    public SourceList listSources() {
+        return retryCall(listSources);
+    }
+
+    @Override
+    public Acknowledgement sendBatch(SendEventsRequest batch) {
+        var resends = new ResendDetector();
+        TokenResponse response = retryCall(() -> resends.observeCall(listener -> sendEvents.apply(batch, listener)));
+        Delivery delivery = !response.getDuplicate()
+                ? Delivery.SAVED
+                : resends.mayHaveSaved(response) ? Delivery.RESENT : Delivery.DUPLICATE;
+        return new Acknowledgement(delivery, response.getSourceOffset());
+    }
+
+    private <T> T retryCall(Supplier<CompletableFuture<T>> call) {
+        var sinceRefusal = Stopwatch.createStarted(ticker);
+        return Calls.retryUntilSuccess(BatchSender.TIMEOUT, sinceRefusal, () -> {
+            try {
+                return Calls.waitForResult(call.get());
+            } catch (TuvaluException error) {
+                if (error.getCode() == ErrorCode.OVERLOADED) {
+                    sinceRefusal.reset().start();
+                    reportRefusal(error);
+                }
+                throw error;
+            }
+        });
+    }
+
+    private synchronized void reportRefusal(TuvaluException error) {
+        if (!sinceNotice.isRunning() || sinceNotice.elapsed().compareTo(NOTICE_INTERVAL) >= 0) {
+            sinceNotice.reset().start();
+            printNotice.accept("waiting for the cluster: " + error.getMessage());
         }
-        if (!response.getDuplicate()) {
-            return Delivery.SAVED;
-        }
-        return resends.mayHaveSaved(response) ? Delivery.RESENT : Delivery.DUPLICATE;
     }
 }

@@ -1,18 +1,29 @@
 package dev.tuvalu.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.client.CallListener;
-import dev.tuvalu.replay.FileReplayer.Delivery;
+import dev.tuvalu.replay.ReplayCluster.Delivery;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 final class ReplaySenderTest {
     private static final TokenResponse DUPLICATE =
             TokenResponse.newBuilder().setDuplicate(true).build();
+
+    private final List<String> notices = new ArrayList<>();
+    private Duration elapsed = Duration.ZERO;
 
     @Test
     void attributesADuplicateToAnEarlierReplayOnlyIfNoOwnAttemptCanHaveSavedIt() {
@@ -28,11 +39,42 @@ final class ReplaySenderTest {
                 .isEqualTo(Delivery.SAVED);
     }
 
-    private static Delivery sendBatch(Consumer<CallListener> reportAttempts, TokenResponse response) {
-        return ReplaySender.sendBatch(listener -> {
-                    reportAttempts.accept(listener);
-                    return CompletableFuture.completedFuture(response);
-                })
-                .join();
+    @Test
+    void waitsForAnOverloadedClusterBeyondTheTimeout() {
+        assertThat(sendBatch(_ -> failForTenMinutes(ErrorCode.OVERLOADED))).isEqualTo(Delivery.SAVED);
+        assertThat(notices).hasSize(10).allMatch(notice -> notice.endsWith("refused"));
+    }
+
+    @Test
+    void failsAfterTheTimeoutWhileTheClusterIsUnavailable() {
+        assertThatThrownBy(() -> sendBatch(_ -> failForTenMinutes(ErrorCode.UNAVAILABLE)))
+                .hasMessage("refused");
+        assertThat(elapsed).hasMinutes(6);
+    }
+
+    private CompletableFuture<TokenResponse> failForTenMinutes(ErrorCode code) {
+        elapsed = elapsed.plusMinutes(1);
+        return elapsed.toMinutes() <= 10
+                ? CompletableFuture.failedFuture(new TuvaluException(code, "refused"))
+                : CompletableFuture.completedFuture(TokenResponse.getDefaultInstance());
+    }
+
+    private Delivery sendBatch(Consumer<CallListener> reportAttempts, TokenResponse response) {
+        return sendBatch(listener -> {
+            reportAttempts.accept(listener);
+            return CompletableFuture.completedFuture(response);
+        });
+    }
+
+    private Delivery sendBatch(Function<CallListener, CompletableFuture<TokenResponse>> call) {
+        var ticker = new Ticker() {
+            @Override
+            public long read() {
+                return elapsed.toNanos();
+            }
+        };
+        return new ReplaySender(CompletableFuture::new, (_, listener) -> call.apply(listener), notices::add, ticker)
+                .sendBatch(SendEventsRequest.getDefaultInstance())
+                .delivery();
     }
 }

@@ -6,16 +6,31 @@ import dev.tuvalu.core.data.EventBatch;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** One valid row of the input. Its encoding is private to the temporary files of one process. */
+/** One row of the input that is valid, except perhaps for its action. Its encoding is private to the temporary files of one process. */
 public final class Event {
     private static final int OVERHEAD_BYTES = 120;
 
     /**
      * The labels of an event. In a mask, bit {@code i} stands for objective {@code i}.
      *
-     * @param actionIndex an index into {@link EventSchema#getActionNames}, or -1 if the row has labels instead
+     * @param actionIndex an index into {@link EventSchema#getActionNames}, {@link #NO_ACTION} or {@link #UNKNOWN_ACTION}
+     * @param actionHash identifies the action as the row states it, whichever actions the schema has; 0 without an action
      */
-    public record Outcome(int actionIndex, int positiveMask, int omittedMask, float weight) {
+    public record Outcome(int actionIndex, int actionHash, int positiveMask, int omittedMask, float weight) {
+        /** The row has labels instead. */
+        public static final int NO_ACTION = -1;
+
+        /** The schema lacks the row's action. */
+        public static final int UNKNOWN_ACTION = -2;
+
+        public boolean hasAction() {
+            return actionIndex != NO_ACTION;
+        }
+
+        public boolean hasUnknownAction() {
+            return actionIndex == UNKNOWN_ACTION;
+        }
+
         public boolean hasLabel(int objective) {
             return (omittedMask >> objective & 1) == 0;
         }
@@ -94,6 +109,7 @@ public final class Event {
             output.writeUInt32NoTag(idCounts[feature]);
         }
         output.writeSInt32NoTag(outcome.actionIndex);
+        output.writeFixed32NoTag(outcome.actionHash);
         output.writeUInt32NoTag(outcome.positiveMask);
         output.writeUInt32NoTag(outcome.omittedMask);
         if (outcome.weight != 1) {
@@ -114,7 +130,11 @@ public final class Event {
             idCounts[feature] = input.readUInt32();
         }
         var outcome = new Outcome(
-                input.readSInt32(), input.readUInt32(), input.readUInt32(), (header & 1) == 0 ? 1 : input.readFloat());
+                input.readSInt32(),
+                input.readFixed32(),
+                input.readUInt32(),
+                input.readUInt32(),
+                (header & 1) == 0 ? 1 : input.readFloat());
         return new Event(rowNumber, timestamp, ids, idCounts, outcome);
     }
 }

@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import dev.tuvalu.dataset.reader.Columns;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -18,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,15 +40,6 @@ public final class InputFiles {
             }
         }
         return files;
-    }
-
-    /** Reads regular files, and returns the hashes of their contents in the order of {@code files}. */
-    public static Map<Path, HashCode> hashFiles(List<Path> files) throws IOException {
-        Map<Path, HashCode> hashes = new LinkedHashMap<>();
-        for (Path file : files) {
-            hashes.put(file, MoreFiles.asByteSource(file).hash(Hashing.murmur3_128()));
-        }
-        return hashes;
     }
 
     /** Returns false for standard input and for a pipe. */

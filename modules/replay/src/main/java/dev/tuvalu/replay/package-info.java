@@ -1,5 +1,5 @@
 /**
- * Sends the events of files exactly once, and stores the progress from which an interrupted replay resumes. The caller
- * makes the calls to the cluster.
+ * Sends the events of files exactly once. The progress is stored only in the cluster, as the offsets of sources. The
+ * caller's thread reads the events, and one further thread per source sends them.
  */
 package dev.tuvalu.replay;

@@ -367,7 +367,7 @@ class ExportedFilesTest {
     private SendEventsRequest loadPaths(List<Path> paths, InputOptions options) throws IOException {
         try (var events = SortedEvents.loadFiles(InputFiles.listFiles(paths), schema, options)) {
             summary = events.getSummary();
-            return ReplayedBatches.listBatches(events, directory).getFirst();
+            return ReplayedBatches.listBatches(events).getFirst();
         }
     }
 }

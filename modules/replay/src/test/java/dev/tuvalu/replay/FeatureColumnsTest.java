@@ -59,13 +59,13 @@ class FeatureColumnsTest {
     }
 
     @Test
-    void givesFilesThatDifferInOneValueDifferentBatchIds() throws IOException {
-        var batchIds = new ArrayList<String>();
+    void givesFilesThatDifferInOneValueDifferentSources() throws IOException {
+        var sourceNames = new ArrayList<String>();
         for (String row : List.of("a,,4 9,1,0,", "a,4,9,1,0,", "a,,4 9,1,,", "a,,4 9,1,1,", "a,,4 9,1,0,2")) {
-            batchIds.add(replayFile(HEADER + row, Map.of()).getBatchId());
+            sourceNames.add(replayFile(HEADER + row, Map.of()).getSource().getName());
         }
 
-        assertThat(batchIds).doesNotHaveDuplicates();
+        assertThat(sourceNames).doesNotHaveDuplicates();
     }
 
     @Test
@@ -144,7 +144,7 @@ class FeatureColumnsTest {
         Path file = Files.writeString(directory.resolve("events"), content);
         try (var history = loadFile(file, SCHEMA, columnNames)) {
             notices = history.getSummary().notices();
-            return ReplayedBatches.listBatches(history, directory).getFirst();
+            return ReplayedBatches.listBatches(history).getFirst();
         }
     }
 }

@@ -1,789 +1,504 @@
 package dev.tuvalu.replay;
 
-import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchIOException;
 
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.protobuf.ByteString;
-import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.EventOutcomes;
+import dev.tuvalu.api.RoutingHash;
+import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.InputOptions;
 import dev.tuvalu.dataset.sort.SortedEvents;
-import dev.tuvalu.replay.FileReplayer.Delivery;
+import dev.tuvalu.replay.FileReplayer.Result;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.IntPredicate;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileReplayerTest {
-    /** Every full batch of this file has the same events. */
+    /** Has three stripes, which fill their queues. */
+    private static final int EVENT_COUNT = 75_000;
+
+    private static final String EVENTS = formatRows("user,action", EVENT_COUNT, user -> user + ",skip");
     private static final String REPEATED_EVENTS = "user,action\n" + "1,skip\n".repeat(2_200);
+    private static final long START_MILLIS = 1_650_000_000_000L;
+    private static final InputOptions SKIP_INVALID = new InputOptions(
+            Map.of(), List.of(), true, true, InputOptions.Values.DEFAULTS, InputOptions.Events.DEFAULTS);
+    private static final ImmutableSortedMap<String, Boolean> ACTIONS =
+            ImmutableSortedMap.of("like", true, "skip", false);
+    private static final ImmutableSortedMap<String, Boolean> MORE_ACTIONS =
+            ImmutableSortedMap.of("buy", true, "like", true, "skip", false);
 
-    private static final Duration RETRY_HORIZON = Duration.ofHours(1);
-
-    private Instant now = Instant.EPOCH;
-    private Duration retryHorizon = RETRY_HORIZON;
-    private Runnable beforeBatch = () -> {};
-    private Runnable duringSleep = () -> {};
-    private String incarnation = "original";
-    private double eventsPerSecond = Double.POSITIVE_INFINITY;
-    private CompletableFuture<Void> responseArrival = CompletableFuture.completedFuture(null);
-    private boolean trustsProgress;
-    private boolean losesResponses;
-    private boolean resumesLegacyReplay;
-    private final List<Long> savedDeadlines = new ArrayList<>();
-    private FileReplayer.Result result = new FileReplayer.Result(0, 0, 0);
-    private final Set<Fingerprint> savedBatches = new HashSet<>();
-    private final List<Long> savedUsers = new ArrayList<>();
-    private final List<String> savedBatchIds = new ArrayList<>();
-    private long savedEventCount;
-    private int batchLimit = Integer.MAX_VALUE;
+    private final FakeCluster cluster = new FakeCluster();
+    private List<String> features = List.of("user");
+    private ImmutableSortedMap<String, Boolean> actions = ACTIONS;
+    private InputOptions inputOptions = InputOptions.DEFAULTS;
+    private int maxBatchEvents = 500;
+    private String replayId = "";
+    private boolean allowsLostOffsets;
 
     @TempDir
     Path directory;
 
     @Test
     void countsEachEventOnceAfterInterruption() throws IOException {
-        batchLimit = 2;
-        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
-        batchLimit = Integer.MAX_VALUE;
+        interruptReplay(1_000, REPEATED_EVENTS);
 
-        assertThat(replayText(REPEATED_EVENTS.replace("\n", "\r\n"), "")).isEqualTo(2_200);
-        assertThat(savedEventCount).isEqualTo(2_200);
+        assertThat(replayTexts(REPEATED_EVENTS.replace("\n", "\r\n"))).isEqualTo(new Result(1_200, 0));
+        assertThat(cluster.listUsers()).hasSize(2_200);
+    }
+
+    /** Each run is on a machine without local state, and every earlier batch has left the retry horizon. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 10_000, 60_000})
+    void resumesFromOnlyTheOffsetsOfTheCluster(int savedCount) throws IOException {
+        interruptReplay(savedCount, EVENTS);
+        int remainingCount = EVENT_COUNT - cluster.listUsers().size();
+
+        assertThat(replayTexts(EVENTS)).isEqualTo(new Result(remainingCount, 0));
+        assertThat(replayTexts(EVENTS)).isEqualTo(new Result(0, 0));
+        assertEachUserWasSavedOnce();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 140})
+    void resendsExactlyTheEventsThatARepairHasLost(int retainedBatchCount) throws IOException {
+        replayTexts(EVENTS);
+        cluster.rewindTo(retainedBatchCount);
+
+        replayTexts(EVENTS);
+
+        assertEachUserWasSavedOnce();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void savesEachEventOnceThroughInterruptionsRewindsAndOtherBatchSizes(long seed) throws IOException {
+        var random = new Random(seed);
+        for (int run = 0; run < 4; run++) {
+            maxBatchEvents = 100 + random.nextInt(3_000);
+            interruptReplay(cluster.listUsers().size() + random.nextInt(10_000), EVENTS);
+            cluster.rewindTo(Math.max(0, cluster.batches.size() - random.nextInt(4)));
+        }
+
+        replayTexts(EVENTS);
+
+        assertEachUserWasSavedOnce();
     }
 
     @Test
-    void sendsNothingAgainAfterTheRetryHorizon() throws IOException {
-        replayText(REPEATED_EVENTS, "");
-        passRetryHorizon();
+    void concurrentRunsWithDifferentBatchesSaveAndReportEachEventOnce() throws Exception {
+        try (SortedEvents first = loadTexts(EVENTS);
+                var executor = Executors.newCachedThreadPool()) {
+            maxBatchEvents = 333;
+            try (SortedEvents second = loadTexts(EVENTS)) {
+                List<Future<Result>> results = executor.invokeAll(
+                        List.<Callable<Result>>of(() -> replayEvents(first), () -> replayEvents(second)));
 
-        replayText(REPEATED_EVENTS, "");
-
-        assertThat(savedEventCount).isEqualTo(2_200);
-        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0, 0));
+                assertThat(results.get(0).get().savedCount()
+                                + results.get(1).get().savedCount())
+                        .isEqualTo(EVENT_COUNT);
+            }
+        }
+        assertEachUserWasSavedOnce();
     }
 
     @Test
-    void repetitionThatAnOutageDelaysBeyondTheHorizonReportsDuplicates() throws IOException {
-        replayText(REPEATED_EVENTS, "");
-        beforeBatch = this::passRetryHorizon;
+    void continuesInsideABatchWhoseStartAnotherRunHasSaved() throws IOException {
+        String text = formatRows("user,action", 500, user -> user + ",skip");
+        runBeforeFirstBatch(
+                /* hasEvents= */ true, _ -> {
+                    maxBatchEvents = 200;
+                    interruptReplay(200, text);
+                });
 
-        replayText(REPEATED_EVENTS, "");
-
-        assertThat(savedEventCount).isEqualTo(2_200);
-        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0, 0));
-    }
-
-    @Test
-    void sendsNothingAgainAfterTheHorizonWasRaised() throws IOException {
-        replayText(REPEATED_EVENTS, "");
-        passRetryHorizon();
-        retryHorizon = RETRY_HORIZON.multipliedBy(10);
-
-        replayText(REPEATED_EVENTS, "");
-
-        assertThat(savedEventCount).isEqualTo(2_200);
-    }
-
-    @Test
-    void refusesToRepeatAnUnacknowledgedBatchAfterTheRetryHorizon() {
-        batchLimit = 2;
-        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
-        batchLimit = Integer.MAX_VALUE;
-        passRetryHorizon();
-
-        assertThatIOException()
-                .isThrownBy(() -> replayText(REPEATED_EVENTS, ""))
-                .withMessageContainingAll("first 1000 events", "ingest.retry_horizon");
-        assertThat(savedEventCount).isEqualTo(1_000);
-    }
-
-    @Test
-    void recordsAnAcknowledgementThatArrivesDuringTheWaitForTheRateLimit() throws IOException {
-        eventsPerSecond = 10;
-        responseArrival = new CompletableFuture<>();
-        // The first call delivers the response to batch 0, and the second ends the replay.
-        duringSleep = () -> checkState(responseArrival.complete(null), "terminated");
-        beforeBatch = () -> checkState(savedEventCount == 0, "terminated");
-        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).hasMessage("terminated");
-        eventsPerSecond = Double.POSITIVE_INFINITY;
-        beforeBatch = () -> {};
-        passRetryHorizon();
-
-        replayText(REPEATED_EVENTS, "");
-
-        assertThat(savedEventCount).isEqualTo(2_200);
-        assertThat(result).isEqualTo(new FileReplayer.Result(500, 0, 0));
+        assertThat(replayTexts(text)).isEqualTo(new Result(300, 0));
+        assertThat(cluster.listUsers()).isEqualTo(listUsersBelow(500));
     }
 
     @Test
     void countsAResentBatchAsADuplicateOnlyIfAnEarlierReplayHasSavedIt() throws IOException {
-        losesResponses = true;
+        cluster.losesResponses = true;
 
-        replayText(REPEATED_EVENTS, "");
-        assertThat(result).isEqualTo(new FileReplayer.Result(0, 2_200, 0));
-        replayText(REPEATED_EVENTS, "");
-        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0, 0));
+        assertThat(replayTexts(REPEATED_EVENTS)).isEqualTo(new Result(2_200, 2_200));
+        assertThat(replayTexts(REPEATED_EVENTS)).isEqualTo(new Result(0, 0));
     }
 
     @Test
     void countsAnotherFileWithSamePrefix() throws IOException {
-        replayText(REPEATED_EVENTS, "");
-        replayText(REPEATED_EVENTS + "2,skip\n", "");
+        replayTexts(REPEATED_EVENTS);
+        replayTexts(REPEATED_EVENTS + "2,skip\n");
 
-        assertThat(savedEventCount).isEqualTo(4_401);
+        assertThat(cluster.listUsers()).hasSize(4_401);
     }
 
     @Test
     void countsSameFileAgainUnderAnotherReplayId() throws IOException {
-        replayText(REPEATED_EVENTS, "");
-        replayText(REPEATED_EVENTS, "second");
+        replayTexts(REPEATED_EVENTS);
+        replayId = "second";
+        replayTexts(REPEATED_EVENTS);
 
-        assertThat(savedEventCount).isEqualTo(4_400);
+        assertThat(cluster.listUsers()).hasSize(4_400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1650000060000,1,skip,1",
+                "1650000000000,2,skip,1",
+                "1650000000000,1,like,1",
+                "1650000000000,1,skip,2"
+            })
+    void countsAFileThatDiffersInOneField(String row) throws IOException {
+        replayTexts("timestamp_ms,user,action,weight\n1650000000000,1,skip,1\n");
+        replayTexts("timestamp_ms,user,action,weight\n" + row + "\n");
+
+        assertThat(cluster.listUsers()).hasSize(2);
+    }
+
+    @Test
+    void recognizesEqualEventsInAnotherNotation() throws IOException {
+        replayTexts("timestamp_ms,user,action\n1650000000000,1,skip\n1650000000000,2,1\n");
+        replayTexts("""
+                {"action": "SKIP", "user": "1", "timestamp": "2022-04-15T05:20:00Z"}
+                {"action": true, "user": 2.0, "timestamp": "2022-04-15T05:20:00Z"}
+                """);
+
+        assertThat(cluster.listUsers()).containsExactly(1L, 2L);
     }
 
     @Test
     void sendsNothingWhenLastLineIsMalformed() {
-        assertThatIOException().isThrownBy(() -> replayText(REPEATED_EVENTS + "1E+3,skip\n", ""));
-        assertThat(savedEventCount).isZero();
+        assertThatIOException().isThrownBy(() -> replayTexts(REPEATED_EVENTS + "1E+3,skip\n"));
+        assertThat(cluster.sources).isEmpty();
+    }
+
+    @Test
+    void storesNoSourceForAnInputWithoutEvents() throws IOException {
+        assertThat(replayTexts("user,action\n")).isEqualTo(new Result(0, 0));
+        assertThat(cluster.sources).isEmpty();
     }
 
     @Test
     void sendsInTimeOrderAndCountsReorderedFileOnce() throws IOException {
-        List<Long> users = LongStream.range(0, 1_200).boxed().toList();
+        LongFunction<String> formatRow = user -> (START_MILLIS + user) + "," + user + ",skip";
+        interruptReplay(500, formatRows("timestamp_ms,user,action", 1_200, index -> formatRow.apply(1_199 - index)));
 
-        replayText(formatTimedEvents(users.reversed()), "");
-        replayText(formatTimedEvents(users), "");
+        replayTexts(formatRows("timestamp_ms,user,action", 1_200, formatRow));
 
-        assertThat(savedUsers).isEqualTo(users);
+        assertThat(cluster.listUsers()).isEqualTo(listUsersBelow(1_200));
     }
 
     @Test
-    void countsAFileThatDiffersOnlyInItsTimestamps() throws IOException {
-        replayText("timestamp_ms,user,action\n1650000000000,1,skip\n", "");
-        replayText("timestamp_ms,user,action\n1650000060000,1,skip\n", "");
-
-        assertThat(savedEventCount).isEqualTo(2);
-    }
-
-    @Test
-    void keepsBatchIdsOfFirstReleaseForEventsWithoutTimestamps() throws IOException {
-        replayText(
-                LongStream.range(0, 501)
-                        .mapToObj(user -> user + ",skip\n")
-                        .collect(Collectors.joining("", "user,action\n", "")),
-                "april");
-
-        assertThat(savedBatchIds)
-                .containsExactly(
-                        "replay-fe4c1e5b06ec76f96a89c5c604617dd3-0", "replay-fe4c1e5b06ec76f96a89c5c604617dd3-1");
-    }
-
-    @Test
-    void keepsBatchIdsOfFirstRelease() throws IOException {
-        String text = formatTimedEvents(LongStream.range(0, 501).boxed().toList());
-        saveLegacyBatch(0, 0, 500);
-
-        assertThatIOException().isThrownBy(() -> replayText(text, "april")).withMessageContaining("--resume-legacy");
-        assertThat(savedEventCount).isEqualTo(500);
-        resumesLegacyReplay = true;
-        replayText(text, "april");
-
-        assertThat(savedEventCount).isEqualTo(501);
-        assertThat(savedBatchIds)
-                .containsExactly(
-                        "replay-fe4c1e5b06ec76f96a89c5c604617dd3-0", "replay-fe4c1e5b06ec76f96a89c5c604617dd3-1");
-    }
-
-    @Test
-    void resumesALegacyReplayInTheOrderOfItsRoundedTimestamps() throws IOException {
-        String text = LongStream.range(0, 501)
-                .mapToObj(user -> "%d,%d,skip\n".formatted(1_700_000_000_000_000_000L + user % 2, user))
-                .collect(Collectors.joining("", "timestamp,user,action\n", ""));
-        saveLegacyBatch(0, 0, 500);
-
-        assertThatIOException().isThrownBy(() -> replayText(text, "april")).withMessageContaining("--resume-legacy");
-        resumesLegacyReplay = true;
-        replayText(text, "april");
-
-        assertThat(savedUsers).isEqualTo(LongStream.range(0, 501).boxed().toList());
-    }
-
-    @Test
-    void refusesToResumeALegacyReplayAfterTheRetryHorizon() {
-        saveLegacyBatch(0, 0, 500);
-        passRetryHorizon();
-        resumesLegacyReplay = true;
-
-        assertThatIOException()
-                .isThrownBy(() -> replayText(
-                        formatTimedEvents(LongStream.range(0, 501).boxed().toList()), "april"))
-                .withMessageContaining("finds no such replay");
-        assertThat(savedEventCount).isEqualTo(500);
-    }
-
-    @Test
-    void resumesJustBeforeTheRetryHorizonWithThatDeadline() throws IOException {
-        batchLimit = 2;
-        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
-        batchLimit = Integer.MAX_VALUE;
-        now = now.plus(RETRY_HORIZON).minusSeconds(1);
-
-        replayText(REPEATED_EVENTS, "");
-
-        assertThat(savedEventCount).isEqualTo(2_200);
-        assertThat(savedDeadlines).containsExactly(0L, 0L, RETRY_HORIZON.toMillis(), 0L, 0L);
-    }
-
-    @Test
-    void skipsTheExpiredBatchesOfALegacyReplay() throws IOException {
-        String text = saveLegacyReplay(100, index -> index < 90, 10);
-        resumesLegacyReplay = true;
-
-        replayText(text, "");
-
-        assertThat(savedEventCount).isEqualTo(50_000);
-    }
-
-    @Test
-    void refusesTheProgressOfTheOriginalInACopiedCluster() throws IOException {
-        replayText(REPEATED_EVENTS, "");
-        passRetryHorizon();
-        incarnation = "copy";
-
-        assertThatIOException()
-                .isThrownBy(() -> replayText(REPEATED_EVENTS, ""))
-                .withMessageContaining("--replay-id");
-    }
-
-    @Test
-    void sendsTheUnsavedBatchesBetweenThoseOfALegacyReplay() throws IOException {
-        String text = saveLegacyReplay(100, index -> index < 90 && index != 80, 10);
-        resumesLegacyReplay = true;
-
-        replayText(text, "");
-        assertThat(result).isEqualTo(new FileReplayer.Result(44_500, 0, 0));
-        replayText(text, "");
-
-        assertThat(savedEventCount).isEqualTo(50_000);
-    }
-
-    @Test
-    void findsALegacyReplayWhoseFirstWindowHasExpired() throws IOException {
-        String text = saveLegacyReplay(150, index -> index < 140, 70);
-
-        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("pass --resume-legacy");
-        resumesLegacyReplay = true;
-        replayText(text, "");
-
-        assertThat(savedEventCount).isEqualTo(75_000);
-    }
-
-    @Test
-    void refusesALegacyBatchThatIsEitherExpiredOrUnsaved() throws IOException {
-        String text = saveLegacyReplay(6, index -> index < 4, 2);
-        resumesLegacyReplay = true;
-
-        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("first 2000 events");
-        assertThat(savedEventCount).isEqualTo(2_000);
-    }
-
-    @Test
-    void doesNotAttributeTheProgressOfACopyToTheOriginal() throws IOException {
-        batchLimit = 2;
-        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
-        batchLimit = Integer.MAX_VALUE;
-        incarnation = "copy";
-        replayText(REPEATED_EVENTS, "");
-        assertThat(savedEventCount).isEqualTo(2_200);
-        passRetryHorizon();
-        incarnation = "original";
-
-        assertThatIOException()
-                .isThrownBy(() -> replayText(REPEATED_EVENTS, ""))
-                .withMessageContaining("--trust-progress");
-    }
-
-    @Test
-    void doesNotAttributeTheProgressOfTheOriginalToAnInterruptedReplayIntoACopy() throws IOException {
-        replayText(REPEATED_EVENTS, "");
-        incarnation = "copy";
-        savedBatches.clear();
-        batchLimit = 2;
-        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
-        passRetryHorizon();
-
-        assertThatIOException()
-                .isThrownBy(() -> replayText(REPEATED_EVENTS, ""))
-                .withMessageContaining("--trust-progress");
-    }
-
-    @Test
-    void trainsACopyUntilTheEndOfTheRetryHorizon() throws IOException {
-        replayText(REPEATED_EVENTS, "");
-        incarnation = "copy";
-        savedBatches.clear();
-        now = now.plus(RETRY_HORIZON).minusSeconds(1);
-
-        replayText(REPEATED_EVENTS, "");
-        passRetryHorizon();
-        replayText(REPEATED_EVENTS, "");
-
-        assertThat(savedEventCount).isEqualTo(4_400);
-    }
-
-    @Test
-    void skipsTheBatchesOfAnotherIncarnationIfTheProgressIsTrusted() throws IOException {
-        replayText(REPEATED_EVENTS, "");
-        passRetryHorizon();
-        incarnation = "restarted";
-        trustsProgress = true;
-
-        replayText(REPEATED_EVENTS, "");
-
-        assertThat(savedEventCount).isEqualTo(2_200);
-        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0, 0));
-    }
-
-    @Test
-    void refusesALegacyReplayOfWhichOnlyTheSecondBatchIsKnown() {
-        String text = formatTimedEvents(LongStream.range(0, 501).boxed().toList());
-        saveLegacyBatch(1, 500, 501);
-
-        assertThatIOException()
-                .isThrownBy(() -> replayText(text, "april"))
-                .withMessageContaining("pass --resume-legacy");
-        resumesLegacyReplay = true;
-        assertThatIOException().isThrownBy(() -> replayText(text, "april")).withMessageContaining("or were saved over");
-        assertThat(savedEventCount).isEqualTo(1);
-    }
-
-    @Test
-    void findsTheExpiredBatchesOfALegacyReplayWithoutTimestamps() throws IOException {
-        String text = removeTimestamps(saveLegacyReplay(100, index -> index < 90, 10));
-
-        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("--resume-legacy");
-        resumesLegacyReplay = true;
-        replayText(text, "");
-
-        assertThat(savedEventCount).isEqualTo(50_000);
-    }
-
-    @Test
-    void refusesAProgressFileOfANewerVersion() throws IOException {
-        replayText(REPEATED_EVENTS, "");
-        try (var files = Files.list(directory.resolve("progress"))) {
-            Path file = files.findFirst().orElseThrow();
-            byte[] content =
-                    ByteBuffer.wrap(Files.readAllBytes(file)).putLong(4).array();
-            Files.write(file, content);
-            passRetryHorizon();
-
-            assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).hasMessageContaining("format version 4");
-
-            assertThat(file).hasBinaryContent(content);
-        }
-        assertThat(savedEventCount).isEqualTo(2_200);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1, 48", "2, 56"})
-    void readsAProgressFileOfAnEarlierVersion(int version, int byteCount) throws IOException {
-        replayText(REPEATED_EVENTS, "");
-        try (var files = Files.list(directory.resolve("progress"))) {
-            Path file = files.findFirst().orElseThrow();
-            Files.write(
-                    file,
-                    ByteBuffer.allocate(byteCount)
-                            .putLong(version)
-                            .put(Files.readAllBytes(file), 8, byteCount - 8)
-                            .array());
-        }
-        trustsProgress = true;
-        passRetryHorizon();
-
-        replayText(REPEATED_EVENTS, "");
-
-        assertThat(savedEventCount).isEqualTo(2_200);
-    }
-
-    @Test
-    void repetitionWithoutTheOptionSkipsTheExpiredBatchesOfAResumedReplay() throws IOException {
-        String text = removeTimestamps(saveLegacyReplay(100, index -> index < 90, 10));
-        resumesLegacyReplay = true;
-        replayText(text, "");
-        resumesLegacyReplay = false;
-
-        replayText(text, "");
-
-        assertThat(savedEventCount).isEqualTo(50_000);
-    }
-
-    @Test
-    void repetitionOfAResumedReplayReportsDuplicatesAfterTheRetryHorizon() throws IOException {
-        String text = saveLegacyReplay(4, index -> index != 2, 0);
-        resumesLegacyReplay = true;
-        replayText(text, "");
-        passRetryHorizon();
-
-        replayText(text, "");
-
-        assertThat(result).isEqualTo(new FileReplayer.Result(2_000, 0, 0));
-        resumesLegacyReplay = false;
-        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("pass --resume-legacy");
-        assertThat(savedEventCount).isEqualTo(2_000);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void refusesALegacyReplayWhoseFingerprintsExpireUnevenly(int expiredIndex) throws IOException {
-        saveLegacyReplay(3, index -> index == expiredIndex, 3);
-        String text = saveLegacyReplay(3, index -> index != expiredIndex, 0);
-        resumesLegacyReplay = true;
-        duringSleep = savedBatches::clear;
-
-        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("or were saved over");
-        assertThat(savedEventCount).isEqualTo(1_500);
-    }
-
-    @Test
-    void repeatsAReplayWithoutEvents() throws IOException {
-        replayText("user,action\n", "");
-
-        assertThat(replayText("user,action\n", "")).isZero();
-    }
-
-    @Test
-    void continuesAResumedReplayThatWasInterruptedAtAnUnsavedLegacyBatch() throws IOException {
-        String text = saveLegacyReplay(5, index -> index != 2, 0);
-        resumesLegacyReplay = true;
-        batchLimit = 0;
-        assertThatThrownBy(() -> replayText(text, "")).isInstanceOf(CompletionException.class);
-        batchLimit = Integer.MAX_VALUE;
-
-        replayText(text, "");
-
-        assertThat(savedEventCount).isEqualTo(2_500);
-    }
-
-    @Test
-    void skipsTheExpiredBatchesOfAReplayWithAnotherProgressFile() throws IOException {
-        replayText(REPEATED_EVENTS, "");
-        Files.move(directory.resolve("progress"), directory.resolve("other-progress"));
-        now = now.plus(RETRY_HORIZON).minusSeconds(1);
-        replayText(REPEATED_EVENTS, "");
-        now = now.plusSeconds(2);
-        savedBatches.clear();
-
-        replayText(REPEATED_EVENTS, "");
-
-        assertThat(savedEventCount).isEqualTo(2_200);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void skipsTheBatchesOfAnotherMachineThatExpireDuringTheRun(boolean hasProgress) throws IOException {
-        Path progress = directory.resolve("progress");
-        batchLimit = 1;
-        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
-        Path interruptedProgress = Files.move(progress, directory.resolve("interrupted-progress"));
-        batchLimit = Integer.MAX_VALUE;
-        replayText(REPEATED_EVENTS, "");
-        Files.move(progress, directory.resolve("other-progress"));
-        if (hasProgress) {
-            Files.move(interruptedProgress, progress);
-        }
-        beforeBatch = savedBatches::clear;
-        now = now.plus(RETRY_HORIZON).minusSeconds(1);
-
-        replayText(REPEATED_EVENTS, "");
-        savedBatches.clear();
-        replayText(REPEATED_EVENTS, "");
-
-        assertThat(savedEventCount).isEqualTo(2_200);
-    }
-
-    @Test
-    void resumesTwiceAfterAnotherMachineHasFinished() throws IOException {
-        Path progress = directory.resolve("progress");
-        batchLimit = 1;
-        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
-        Path interruptedProgress = Files.move(progress, directory.resolve("interrupted-progress"));
-        batchLimit = Integer.MAX_VALUE;
-        replayText(REPEATED_EVENTS, "");
-        Files.move(progress, directory.resolve("other-progress"));
-        Files.move(interruptedProgress, progress);
-        batchLimit = 0;
-        assertThatThrownBy(() -> replayText(REPEATED_EVENTS, "")).isInstanceOf(CompletionException.class);
-        batchLimit = Integer.MAX_VALUE;
-
-        replayText(REPEATED_EVENTS, "");
-
-        assertThat(result).isEqualTo(new FileReplayer.Result(2_200, 0, 0));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {30, 88})
-    void resumesAtAnUnsavedBatchBetweenThoseOfAnotherMachine(int unsavedIndex) throws IOException {
-        String text = removeTimestamps(saveLegacyReplay(100, index -> index < 90 && index != unsavedIndex, 0));
-        interruptReplay(text);
-        interruptReplay(text);
-        now = now.plus(RETRY_HORIZON).minusSeconds(1);
-
-        replayText(text, "");
-
-        assertThat(savedUsers).hasSize(50_000).doesNotHaveDuplicates();
-        assertThat(savedDeadlines.get(89)).isEqualTo(RETRY_HORIZON.toMillis());
-    }
-
-    @Test
-    void resumesBetweenTwoUnsavedBatchesOfAnotherMachine() throws IOException {
-        String text = removeTimestamps(saveLegacyReplay(100, index -> index < 90 && index != 70 && index != 80, 0));
-        beforeBatch = () -> checkState(savedBatches.size() < 89, "terminated");
-        assertThatThrownBy(() -> replayText(text, "")).hasMessage("terminated");
-        beforeBatch = () -> {};
-
-        replayText(text, "");
-
-        assertThat(savedUsers).hasSize(50_000).doesNotHaveDuplicates();
-    }
-
-    @Test
-    void resumesTheReplayOfAnotherMachineAfterARestartOfTheCluster() throws IOException {
-        String text = saveUnrecordedReplay(6, 3, 0);
-        interruptReplay(text);
-        incarnation = "restarted";
-
-        replayText(text, "");
-        passRetryHorizon();
-        replayText(text, "");
-
-        assertThat(savedUsers).hasSize(3_000).doesNotHaveDuplicates();
-    }
-
-    @Test
-    void refusesAnAcknowledgedBatchOfAnotherMachineThatANewIncarnationDoesNotKnow() throws IOException {
-        String text = saveUnrecordedReplay(6, 3, 0);
-        interruptReplay(text);
-        incarnation = "restarted";
-        saveUnrecordedReplay(6, 3, 1);
-
-        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("--trust-progress");
-        assertThat(savedEventCount).isEqualTo(1_500);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"59, 2000, first 1000 events", "61, 1500, first 500 events"})
-    void refusesABatchThatMayHaveExpiredSinceTheLookup(
-            int delayMinutes, long expectedEventCount, String expectedMessage) throws IOException {
-        String text = removeTimestamps(saveLegacyReplay(4, index -> index != 1, 0));
-        interruptReplay(text);
-        now = now.plus(Duration.ofMinutes(delayMinutes));
-        savedBatches.clear();
-
-        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining(expectedMessage);
-        assertThat(savedEventCount).isEqualTo(expectedEventCount);
-    }
-
-    @Test
-    @ExpectedToFail(value = "The lookup samples every 64th batch", withExceptions = AssertionError.class)
-    void findsAnUnrecordedReplayWithFewUnexpiredBatches() throws IOException {
-        String text = saveUnrecordedReplay(150, 120, 100);
-
-        // A refusal is correct too.
-        var _ = catchIOException(() -> replayText(text, ""));
-
-        assertThat(savedEventCount).isLessThanOrEqualTo(75_000);
-    }
-
-    @Test
-    @ExpectedToFail(value = "A lost batch is taken for an expired one", withExceptions = AssertionError.class)
-    void resendsTheLostBeginningOfAReplayWithoutAProgressFile() throws IOException {
-        String text = saveUnrecordedReplay(150, 150, 10);
-        // A repair has removed the fingerprints of these ten batches, because their events were lost.
-        savedEventCount -= 5_000;
-
-        replayText(text, "");
-
-        assertThat(savedEventCount).isEqualTo(75_000);
-    }
-
-    @Test
-    void skipsTheExpiredBeginningOfAReplayWithoutAProgressFile() throws IOException {
-        replayText(saveUnrecordedReplay(150, 140, 70), "");
-
-        assertThat(savedEventCount).isEqualTo(75_000);
-    }
-
-    @Test
-    void refusesAnUnrecordedBatchThatIsEitherExpiredOrUnsaved() throws IOException {
-        String text = saveUnrecordedReplay(6, 4, 2);
-
-        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("or were saved over");
-        assertThat(savedEventCount).isEqualTo(2_000);
-    }
-
-    @Test
-    void refusesABatchThatMayHaveExpiredDespiteAnOlderProgressFile() throws IOException {
-        String text = saveUnrecordedReplay(150, 0, 0);
-        batchLimit = 60;
-        assertThatThrownBy(() -> replayText(text, "")).isInstanceOf(CompletionException.class);
-        batchLimit = Integer.MAX_VALUE;
-        // The replay ended between two batches.
-        try (var files = Files.list(directory.resolve("progress"))) {
-            Path file = files.findFirst().orElseThrow();
-            int sentCountOffset = 3 * Long.BYTES;
-            Files.write(
-                    file,
-                    ByteBuffer.wrap(Files.readAllBytes(file))
-                            .putLong(sentCountOffset, 60)
-                            .array());
-        }
-        now = now.plus(RETRY_HORIZON.multipliedBy(2));
-        saveUnrecordedReplay(150, 136, 110);
-
-        assertThatIOException().isThrownBy(() -> replayText(text, "")).withMessageContaining("or were saved over");
-        assertThat(savedEventCount).isEqualTo(68_000);
-    }
-
-    @Test
-    void replayThatIsOlderThanTheHorizonResumesAtARecentUnsavedBatchOfAnotherMachine() throws IOException {
-        String text = removeTimestamps(saveLegacyReplay(100, _ -> false, 0));
-        batchLimit = 70;
-        beforeBatch = () -> now = now.plusSeconds(60);
-        assertThatThrownBy(() -> replayText(text, "")).isInstanceOf(CompletionException.class);
-        batchLimit = Integer.MAX_VALUE;
-        saveLegacyReplay(100, index -> index < 95 && index != 90, 0);
-
-        replayText(text, "");
-
-        assertThat(savedUsers).hasSize(50_000).doesNotHaveDuplicates();
-    }
-
-    /** Returns an input with timestamps. Of its first {@code savedCount} batches, the first {@code expiredCount} have expired. */
-    private String saveUnrecordedReplay(int batchCount, int savedCount, int expiredCount) throws IOException {
-        String text =
-                formatTimedEvents(LongStream.range(0, batchCount * 500L).boxed().toList());
-        try (SortedEvents events = loadText(text)) {
-            List<SendEventsRequest> batches = ReplayedBatches.listBatches(events, directory);
-            batches.subList(0, savedCount).forEach(batch -> saveBatch(batch).join());
-            batches.subList(0, expiredCount).forEach(batch -> savedBatches.remove(Fingerprint.compute(batch)));
-        }
-        return text;
-    }
-
-    private void interruptReplay(String text) {
-        batchLimit = 0;
-        assertThatThrownBy(() -> replayText(text, "")).isInstanceOf(CompletionException.class);
-        batchLimit = Integer.MAX_VALUE;
-    }
-
-    /** Returns an input of {@code batchCount} batches. The fingerprints of the first {@code expiredCount} have expired. */
-    private String saveLegacyReplay(int batchCount, IntPredicate isSaved, int expiredCount) throws IOException {
-        String text =
-                formatTimedEvents(LongStream.range(0, batchCount * 500L).boxed().toList());
-        // The hash of an input without timestamps is the legacy hash.
-        try (SortedEvents events = loadText(removeTimestamps(text))) {
-            List<SendEventsRequest> batches = ReplayedBatches.listBatches(events, directory);
-            for (int index = 0; index < batchCount; index++) {
-                if (isSaved.test(index)) {
-                    saveBatch(batches.get(index)).join();
-                }
-                if (index < expiredCount) {
-                    savedBatches.clear();
-                }
+    void sendsEachUserThroughOneSourceInOrder() throws IOException {
+        features = List.of("user", "clip");
+        replayTexts(formatRows("user,clip,action", EVENT_COUNT, clip -> clip % 101 + "," + clip + ",skip"));
+
+        var sourcesByUser = new HashMap<Long, String>();
+        var lastClipsByUser = new HashMap<Long, Long>();
+        for (SendEventsRequest batch : cluster.batches) {
+            String name = batch.getSource().getName();
+            for (int event = 0; event < EventOutcomes.countEvents(batch); event++) {
+                long user = batch.getColumns(0).getIds(event);
+                long clip = batch.getColumns(1).getIds(event);
+                assertThat(sourcesByUser.computeIfAbsent(user, _ -> name)).isEqualTo(name);
+                assertThat(clip).isEqualTo(lastClipsByUser.getOrDefault(user, user - 101) + 101);
+                lastClipsByUser.put(user, clip);
             }
         }
-        return text;
+        assertThat(ImmutableMultiset.copyOf(sourcesByUser.values()).elementSet())
+                .hasSize(3);
     }
 
-    private static String removeTimestamps(String text) {
-        return text.replaceAll("(?m)^[^,]*,", "");
+    @Test
+    void noSourceAdvancesFarBeyondOneThatFails() {
+        cluster.beforeBatch = batch -> {
+            if (batch.getSource().getStartOffset() > 0
+                    && batch.getSource().getName().contains("/1-")) {
+                throw new IllegalStateException("unreachable");
+            }
+        };
+
+        assertThatThrownBy(() -> replayTexts(EVENTS)).hasMessage("unreachable");
+
+        assertThat(cluster.sources.values())
+                .allMatch(source -> source.getOffset()
+                        <= 1 + (2 * StripeSender.MAX_QUEUED_WINDOWS + 1) * FileReplayer.WINDOW_EVENTS);
     }
 
-    private void saveLegacyBatch(int index, long firstUser, long endUser) {
-        var batch = SendEventsRequest.newBuilder()
-                .setBatchId("replay-fe4c1e5b06ec76f96a89c5c604617dd3-" + index)
-                .addActionNames("skip")
-                .setActions(ByteString.copyFrom(new byte[(int) (endUser - firstUser)]));
-        LongStream.range(firstUser, endUser).forEach(batch.addColumnsBuilder().setFeature("user")::addIds);
-        saveBatch(batch.build()).join();
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 64})
+    void usesADifferentPartitionForEachSource(int partitionCount) throws IOException {
+        replayTexts(EVENTS);
+
+        assertThat(cluster.sources.keySet().stream()
+                        .map(name -> RoutingHash.compute(SendEventsRequest.newBuilder()
+                                        .setSource(SourceRange.newBuilder().setName(name))
+                                        .build())
+                                .selectPartition(partitionCount)))
+                .hasSize(3)
+                .doesNotHaveDuplicates();
     }
 
-    private void passRetryHorizon() {
-        now = now.plus(RETRY_HORIZON).plusSeconds(1);
-        savedBatches.clear();
+    /** Stored clusters and snapshots depend on these values. */
+    @Test
+    void keepsTheNamesAndStripesOfStoredReplays() throws IOException {
+        replayId = "april";
+        replayTexts(
+                formatRows("timestamp_ms,user,action", 30_000, user -> (START_MILLIS + user) + "," + user + ",skip"));
+
+        assertThat(cluster.sources.values().stream()
+                        .map(source -> source.getName() + " " + source.getOffset() + " " + source.getEpoch() + " "
+                                + cluster.batches.stream()
+                                        .filter(batch ->
+                                                batch.getSource().getName().equals(source.getName()))
+                                        .flatMap(batch -> batch.getColumns(0).getIdsList().stream())
+                                        .reduce(0L, Long::sum)))
+                .containsExactly(
+                        "replay/30001/1/cdebc0cb90ed475d1c559e97e9aa55c0/0-2128 30001 1786172065 225024462",
+                        "replay/30001/1/cdebc0cb90ed475d1c559e97e9aa55c0/1-242 30001 1786172065 224960538");
     }
 
-    private static String formatTimedEvents(List<Long> users) {
-        return users.stream()
-                .map(user -> "%d,%d,skip\n".formatted(1_650_000_000_000L + user, user))
-                .collect(Collectors.joining("", "timestamp_ms,user,action\n", ""));
+    @ParameterizedTest
+    @ValueSource(strings = {"1,1\n2,0\n", "1,like\n2,skip\n3,buy\n"})
+    void repetitionAfterAnAddedActionTrainsNothingAgain(String rows) throws IOException {
+        inputOptions = SKIP_INVALID;
+        replayTexts("user,action\n" + rows);
+        actions = MORE_ACTIONS;
+
+        replayTexts("user,action\n" + rows);
+
+        assertThat(cluster.listUsers()).containsExactly(1L, 2L);
     }
 
-    private SortedEvents loadText(String text) throws IOException {
-        Path path = Files.writeString(directory.resolve("events.csv"), text);
-        var schema = TestSchemas.createSchema(List.of("user"), ImmutableSortedMap.of("skip", false));
-        return SortedEvents.loadFiles(List.of(path), schema, InputOptions.DEFAULTS);
+    @Test
+    void repetitionAfterAnInvertedLabelTrainsNothingAgain() throws IOException {
+        actions = MORE_ACTIONS;
+        replayTexts("user,action\n1,1\n");
+        actions = ImmutableSortedMap.of("buy", false, "like", true);
+
+        replayTexts("user,action\n1,1\n");
+
+        assertThat(cluster.listUsers()).containsExactly(1L);
     }
 
-    private long replayText(String text, String replayId) throws IOException {
-        try (SortedEvents history = loadText(text)) {
-            result = new FileReplayer(history, Set.of(), this::saveBatch, _ -> duringSleep.run())
-                    .replayEvents(
-                            replayId,
-                            resumesLegacyReplay,
-                            eventsPerSecond,
-                            new ReplayProgress.Settings(
-                                    directory.resolve("progress"),
-                                    incarnation,
-                                    trustsProgress,
-                                    retryHorizon,
-                                    () -> now,
-                                    Assertions::fail),
-                            _ -> {});
-            return history.getSummary().eventCount();
+    @Test
+    void addedActionShiftsNoOffset() throws IOException {
+        inputOptions = SKIP_INVALID;
+        String text = formatRows(
+                "timestamp_ms,user,action",
+                2_000,
+                user -> (START_MILLIS - user) + "," + user + (user % 2 == 0 && user != 1_000 ? ",buy" : ",like"));
+        interruptReplay(500, text);
+        actions = MORE_ACTIONS;
+
+        replayTexts(text);
+
+        assertThat(cluster.listUsers())
+                .isEqualTo(listUsersBelow(2_000).reversed().stream()
+                        .filter(user -> user % 2 == 1 || user <= 1_000)
+                        .toList());
+    }
+
+    @Test
+    void removedActionStopsAResumedReplayUnlessItsEventsAreSkipped() throws IOException {
+        String text = formatRows("user,action", 1_000, user -> user + (user % 500 == 7 ? ",buy" : ",like"));
+        actions = MORE_ACTIONS;
+        interruptReplay(500, text);
+        actions = ACTIONS;
+
+        assertThatIOException().isThrownBy(() -> replayTexts(text)).withMessageContainingAll("buy", "--skip-invalid");
+        assertThat(cluster.listUsers()).hasSize(500);
+        inputOptions = SKIP_INVALID;
+        assertThat(replayTexts(text)).isEqualTo(new Result(499, 0));
+        actions = MORE_ACTIONS;
+        assertThat(replayTexts(text)).isEqualTo(new Result(0, 0));
+        assertThat(cluster.listUsers()).doesNotHaveDuplicates().doesNotContain(507L);
+    }
+
+    @Test
+    void timestampOfARowWithAnUnknownActionDoesNotAffectTheUnit() throws IOException {
+        inputOptions = SKIP_INVALID;
+
+        replayTexts("timestamp_ms,user,action\n1650000000000,1,like\n1650000000,2,buy\n,3,buy\n");
+
+        assertThat(cluster.listUsers()).containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"user,clip,author", "clip,user"})
+    void resumesInAClusterWithFurtherOrReorderedFeatures(String laterFeatures) throws IOException {
+        String text = formatRows("user,clip,author,action", EVENT_COUNT, user -> user + "," + user % 7 + ",3,skip");
+        features = List.of("user", "clip");
+        interruptReplay(10_000, text);
+        features = List.of(laterFeatures.split(","));
+
+        replayTexts(text);
+
+        assertEachUserWasSavedOnce();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"timestamp_ms,user,action\n1650000000000,USER,skip\n", "user,action\nUSER,skip\n"})
+    void filesInAnotherOrderAreRefusedUntilTheReplayHasFinishedAndAreThenDuplicates(String template)
+            throws IOException {
+        String first = template.replace("USER", "1");
+        String second = template.replace("USER", "2");
+        maxBatchEvents = 1;
+        interruptReplay(1, first, second);
+
+        assertThatIOException().isThrownBy(() -> replayTexts(second, first)).withMessageContaining("another order");
+        replayTexts(first, second);
+        replayTexts(second, first);
+        replayId = "second";
+        replayTexts(second, first);
+
+        assertThat(cluster.listUsers()).containsExactly(1L, 2L, 2L, 1L);
+    }
+
+    @Test
+    void refusesARunAfterAConcurrentOneHasStartedInAnotherOrder() throws IOException {
+        String other = "user,action\n" + EVENT_COUNT + ",skip\n";
+        runBeforeFirstBatch(/* hasEvents= */ false, _ -> interruptReplay(1, other, EVENTS));
+
+        assertThatIOException().isThrownBy(() -> replayTexts(EVENTS, other)).withMessageContaining("another order");
+
+        replayTexts(other, EVENTS);
+        assertThat(cluster.listUsers().stream().sorted()).isEqualTo(listUsersBelow(EVENT_COUNT + 1));
+    }
+
+    @Test
+    void sendsNoEventUnlessEverySourceFits() throws IOException {
+        cluster.sourceLimit = 2;
+
+        assertThatIOException().isThrownBy(() -> replayTexts(EVENTS)).withMessageContaining("tuvalu sources --remove");
+
+        assertThat(cluster.batches).isEmpty();
+        cluster.sourceLimit = 3;
+        replayTexts(EVENTS);
+        assertEachUserWasSavedOnce();
+    }
+
+    @Test
+    void failsIfItsOffsetIsMovedBackWhileItRuns() throws IOException {
+        cluster.beforeBatch = batch -> {
+            if (cluster.listUsers().size() == 1_000) {
+                cluster.rewindTo(1);
+            }
+        };
+        assertThatIOException().isThrownBy(() -> replayTexts(REPEATED_EVENTS)).withMessageContaining("moved back");
+        cluster.beforeBatch = _ -> {};
+
+        assertThat(replayTexts(REPEATED_EVENTS)).isEqualTo(new Result(1_700, 0));
+    }
+
+    @Test
+    void refusesAReplayThatLacksOneOfItsOffsets() throws IOException {
+        replayTexts(EVENTS);
+        String name = cluster.sources.pollLastEntry().getKey();
+
+        assertThatIOException()
+                .isThrownBy(() -> replayTexts(EVENTS))
+                .withMessageContainingAll(name, "--allow-lost-offsets");
+
+        cluster.batches.removeIf(batch -> batch.getSource().getName().equals(name));
+        allowsLostOffsets = true;
+        replayTexts(EVENTS);
+        assertEachUserWasSavedOnce();
+    }
+
+    @Test
+    void afterALossOfOffsetsStartsOnlyAnInputThatIsNewerOrAllowed() throws IOException {
+        String marker = SourceNames.formatLostOffsetsMarker(Instant.ofEpochMilli(START_MILLIS));
+        String older = "timestamp_ms,user,action\n1650000000000,1,skip\n1650000002000,1,skip\n";
+        interruptReplay(500, REPEATED_EVENTS);
+        cluster.sources.put(marker, Source.newBuilder().setName(marker).build());
+
+        for (String text : List.of(older, "user,action\n2,skip\n")) {
+            assertThatIOException().isThrownBy(() -> replayTexts(text)).withMessageContaining("--allow-lost-offsets");
+        }
+        assertThat(replayTexts(REPEATED_EVENTS).savedCount()).isEqualTo(1_700);
+        assertThat(replayTexts("timestamp_ms,user,action\n1650000002000,1,skip\n")
+                        .savedCount())
+                .isEqualTo(1);
+        allowsLostOffsets = true;
+        assertThat(replayTexts(older).savedCount()).isEqualTo(2);
+    }
+
+    private void runBeforeFirstBatch(boolean hasEvents, Consumer<SendEventsRequest> action) {
+        cluster.beforeBatch = batch -> {
+            if ((EventOutcomes.countEvents(batch) > 0) == hasEvents) {
+                cluster.beforeBatch = _ -> {};
+                action.accept(batch);
+            }
+        };
+    }
+
+    private void assertEachUserWasSavedOnce() {
+        assertThat(cluster.listUsers().stream().sorted().toList()).isEqualTo(listUsersBelow(EVENT_COUNT));
+    }
+
+    private void interruptReplay(int savedCount, String... texts) {
+        cluster.eventLimit = savedCount;
+        assertThatThrownBy(() -> replayTexts(texts)).hasMessage("unreachable");
+        cluster.eventLimit = Long.MAX_VALUE;
+    }
+
+    private Result replayTexts(String... texts) throws IOException {
+        try (SortedEvents history = loadTexts(texts)) {
+            return replayEvents(history);
         }
     }
 
-    private CompletableFuture<Delivery> saveBatch(SendEventsRequest batch) {
-        if (batch.getCheckOnly()) {
-            return CompletableFuture.completedFuture(
-                    savedBatches.contains(Fingerprint.compute(batch)) ? Delivery.DUPLICATE : Delivery.ABSENT);
+    private Result replayEvents(SortedEvents history) throws IOException {
+        return FileReplayer.replayEvents(
+                history, new FileReplayer.Options(replayId, Double.POSITIVE_INFINITY, allowsLostOffsets), cluster);
+    }
+
+    private SortedEvents loadTexts(String... texts) throws IOException {
+        var files = new ArrayList<Path>();
+        for (String text : texts) {
+            files.add(Files.writeString(Files.createTempFile(directory, "events", ""), text));
         }
-        beforeBatch.run();
-        boolean isLate = batch.getDeadlineUnixMs() != 0 && now.toEpochMilli() > batch.getDeadlineUnixMs();
-        if (isLate || savedBatches.size() >= batchLimit) {
-            return CompletableFuture.failedFuture(new IOException("unreachable"));
-        }
-        if (savedBatches.add(Fingerprint.compute(batch))) {
-            savedEventCount += batch.getActions().size();
-            savedUsers.addAll(batch.getColumns(0).getIdsList());
-            savedDeadlines.add(batch.getDeadlineUnixMs());
-            savedBatchIds.add(batch.getBatchId());
-            return responseArrival.thenApply(_ -> losesResponses ? Delivery.RESENT : Delivery.SAVED);
-        }
-        return CompletableFuture.completedFuture(losesResponses ? Delivery.RESENT : Delivery.DUPLICATE);
+        var schema = new EventSchema(
+                TestSchemas.createSchema(features, actions).features().stream()
+                        .map(feature -> feature.toBuilder()
+                                .setRequestSide(feature.getName().equals("user"))
+                                .build())
+                        .toList(),
+                actions,
+                List.of(),
+                maxBatchEvents);
+        return SortedEvents.loadFiles(files, schema, inputOptions);
+    }
+
+    private static List<Long> listUsersBelow(long end) {
+        return LongStream.range(0, end).boxed().toList();
+    }
+
+    private static String formatRows(String header, int rowCount, LongFunction<String> formatRow) {
+        return LongStream.range(0, rowCount).mapToObj(formatRow).collect(Collectors.joining("\n", header + "\n", "\n"));
     }
 }

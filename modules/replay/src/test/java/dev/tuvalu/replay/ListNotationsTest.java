@@ -173,10 +173,7 @@ class ListNotationsTest {
         var options = new InputOptions(Map.of(), List.of(), true, false, values, InputOptions.Events.DEFAULTS);
         try (var events = SortedEvents.loadFiles(List.of(file), schema, options)) {
             notices = events.getSummary().notices();
-            return ReplayedBatches.listBatches(events, directory)
-                    .getFirst()
-                    .getColumns(1)
-                    .getIdsList();
+            return ReplayedBatches.listBatches(events).getFirst().getColumns(1).getIdsList();
         }
     }
 }

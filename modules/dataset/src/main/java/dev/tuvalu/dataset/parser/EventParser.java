@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableLongArray;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.Topology;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -37,6 +39,9 @@ public final class EventParser implements RecordType {
 
     private final EventSchema schema;
     private final TimestampParser timestamps;
+    /** A skipped row must affect neither the unit of the input's timestamps nor the notices. */
+    private final TimestampParser skippedTimestamps;
+
     private final Notices notices;
     private final Columns columns = new Columns();
     private final List<IdParser> idParsers;
@@ -54,6 +59,8 @@ public final class EventParser implements RecordType {
     private final boolean timestampRequired;
     /** By exact and by normalized name. */
     private final Map<String, Integer> actionIndexes = new HashMap<>();
+    /** By exact name, with the weight 1. */
+    private final Map<String, Event.Outcome> outcomesByActionName = new HashMap<>();
 
     /** The column that is being parsed, for the error message. */
     private int currentColumn;
@@ -68,6 +75,7 @@ public final class EventParser implements RecordType {
                 schema.getActionNames());
         this.schema = schema;
         this.timestamps = timestamps;
+        this.skippedTimestamps = new TimestampParser(options.events().timestampUnit(), new Notices());
         this.notices = notices;
         checkColumnNames(schema, columnNames);
         idParsers = schema.features().stream()
@@ -97,6 +105,7 @@ public final class EventParser implements RecordType {
         for (int index = 0; index < actionNames.size(); index++) {
             actionIndexes.put(actionNames.get(index), index);
             actionIndexes.putIfAbsent(Columns.normalizeName(actionNames.get(index)), index);
+            outcomesByActionName.put(actionNames.get(index), createOutcome(actionNames.get(index), index));
         }
     }
 
@@ -109,6 +118,7 @@ public final class EventParser implements RecordType {
         return timestampColumns.length > 0;
     }
 
+    /** Also returns a row whose only error is an unknown action, which the caller reports with {@link #createActionError}. */
     public Event parseEvent(RecordReader record, long rowNumber) throws InvalidRowException {
         try {
             var ids = ImmutableLongArray.builder(idParsers.size());
@@ -121,12 +131,17 @@ public final class EventParser implements RecordType {
                 }
             }
             Event.Outcome outcome = parseOutcome(record);
-            currentColumn = findTimestampColumn(record);
-            EventTimestamp timestamp = currentColumn < 0 ? EventTimestamp.NONE : parseTimestamp(record, currentColumn);
+            EventTimestamp timestamp =
+                    parseTimestamp(record, outcome.hasUnknownAction() ? skippedTimestamps : timestamps);
             return new Event(rowNumber, timestamp, ids.build().toArray(), idCounts, outcome);
         } catch (IllegalArgumentException error) {
             throw columns.createRowError(record, currentColumn, error);
         }
+    }
+
+    public InvalidRowException createActionError(RecordReader record) {
+        return columns.createRowError(
+                record, actionColumn, new IllegalArgumentException("is not one of " + schema.getActionNames()));
     }
 
     @Override
@@ -151,7 +166,7 @@ public final class EventParser implements RecordType {
                             .noneMatch(value -> value != null && LabelsParser.findLabel(value) != null)
                     && parseLabelsObject(objectColumn < 0 ? null : values.apply(objectColumn))
                             .isEmpty()) {
-                findAction(getRequiredText(values.apply(actionColumn)));
+                return findAction(getRequiredText(values.apply(actionColumn))) != Event.Outcome.UNKNOWN_ACTION;
             }
             return true;
         } catch (IllegalArgumentException error) {
@@ -263,16 +278,14 @@ public final class EventParser implements RecordType {
                     "ignored values of labels that name no objective", () -> record.describeLocation(currentColumn));
         }
         if (omittedMask != allObjectives) {
-            return new Event.Outcome(-1, positiveMask, omittedMask, weight);
+            return new Event.Outcome(Event.Outcome.NO_ACTION, 0, positiveMask, omittedMask, weight);
         }
         if (defaultAction == null && !labelColumns.isEmpty() && isMissing(record.getValue(actionColumn))) {
             throw new InvalidRowException("%s: the row has neither an action nor a label of %s"
                     .formatted(record.describeLocation(actionColumn), schema.objectives()));
         }
         currentColumn = actionColumn;
-        int actionIndex = parseAction(record);
-        ActionMasks masks = convertAction(actionIndex);
-        return new Event.Outcome(actionIndex, masks.positiveMask(), masks.omittedMask(), weight);
+        return parseAction(record, weight);
     }
 
     private @Nullable String getLabelsObjectText(RecordReader record) {
@@ -325,21 +338,36 @@ public final class EventParser implements RecordType {
         return weight;
     }
 
-    private int parseAction(RecordReader record) {
-        if (defaultAction != null && isMissing(record.getValue(actionColumn))) {
-            return findAction(defaultAction);
+    private Event.Outcome parseAction(RecordReader record, float weight) {
+        String value = record.getValue(actionColumn);
+        String text = defaultAction != null && isMissing(value) ? defaultAction : getRequiredText(value);
+        Event.Outcome outcome = outcomesByActionName.get(text);
+        if (outcome == null) {
+            if (!actionIndexes.containsKey(Columns.normalizeName(text)) && LabelsParser.findLabel(text) != null) {
+                notices.recordOccurrence(
+                        "actions that are read as labels, with 1 or true as positive",
+                        () -> record.describeLocation(actionColumn));
+            }
+            outcome = createOutcome(text, findAction(text));
         }
-        String text = getRequiredText(record.getValue(actionColumn));
-        Integer exactIndex = actionIndexes.get(text);
-        if (exactIndex != null) {
-            return exactIndex;
-        }
-        if (!actionIndexes.containsKey(Columns.normalizeName(text)) && LabelsParser.findLabel(text) != null) {
-            notices.recordOccurrence(
-                    "actions that are read as labels, with 1 or true as positive",
-                    () -> record.describeLocation(actionColumn));
-        }
-        return findAction(text);
+        return weight == 1
+                ? outcome
+                : new Event.Outcome(
+                        outcome.actionIndex(),
+                        outcome.actionHash(),
+                        outcome.positiveMask(),
+                        outcome.omittedMask(),
+                        weight);
+    }
+
+    private Event.Outcome createOutcome(String actionText, int actionIndex) {
+        String name = Columns.normalizeName(actionText);
+        int actionHash = Hashing.murmur3_32_fixed()
+                .hashUnencodedChars(Objects.toString(LabelsParser.findLabel(name), name))
+                .asInt();
+        ActionMasks masks =
+                actionIndex == Event.Outcome.UNKNOWN_ACTION ? new ActionMasks(0, 0) : convertAction(actionIndex);
+        return new Event.Outcome(actionIndex, actionHash, masks.positiveMask(), masks.omittedMask(), 1);
     }
 
     /** A binary label that is not the name of an action stands for the first action that gives it to the first objective. */
@@ -356,7 +384,7 @@ public final class EventParser implements RecordType {
                 return index;
             }
         }
-        throw new IllegalArgumentException("is not one of " + schema.getActionNames());
+        return Event.Outcome.UNKNOWN_ACTION;
     }
 
     private ActionMasks convertAction(int index) {
@@ -375,11 +403,13 @@ public final class EventParser implements RecordType {
         return -1;
     }
 
-    private EventTimestamp parseTimestamp(RecordReader record, int column) {
-        String value = record.getValue(column);
-        return isMissing(value) && !timestampRequired
+    private EventTimestamp parseTimestamp(RecordReader record, TimestampParser parser) {
+        int column = findTimestampColumn(record);
+        currentColumn = column;
+        return column < 0 || (isMissing(record.getValue(column)) && !timestampRequired)
                 ? EventTimestamp.NONE
-                : timestamps.parseTimestamp(getRequiredText(value), () -> record.describeLocation(column));
+                : parser.parseTimestamp(
+                        getRequiredText(record.getValue(column)), () -> record.describeLocation(column));
     }
 
     private static String getRequiredText(@Nullable String value) {

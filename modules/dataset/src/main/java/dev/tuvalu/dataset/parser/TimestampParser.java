@@ -130,7 +130,7 @@ public final class TimestampParser {
         int fraction = parseField(fields, 7);
         int digitCount = fields.end(7) - fields.start(7);
         TimestampUnit unit = Objects.requireNonNullElse(declaredUnit, TimestampUnit.MS);
-        // The batch IDs of a replay depend on this rounding.
+        // The identity of a replay depends on this rounding.
         return EventTimestamp.fromDecimal(
                 unit.convertFromMillis(1e3 * epochSeconds + 1e3 * fraction / IntMath.pow(10, digitCount)),
                 unit.convertFromSeconds(

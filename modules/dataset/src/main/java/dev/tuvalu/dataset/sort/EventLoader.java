@@ -59,6 +59,12 @@ final class EventLoader {
     }
 
     private void addEvent(Event event, RecordReader records) throws IOException {
+        if (event.getOutcome().hasUnknownAction()) {
+            if (event.getOutcome().weight() != 0) {
+                sorter.addEvent(event);
+            }
+            throw parser.createActionError(records);
+        }
         if (event.getOutcome().weight() == 0) {
             return;
         }

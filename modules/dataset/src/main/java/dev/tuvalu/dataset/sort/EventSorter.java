@@ -22,21 +22,15 @@ import org.apache.commons.io.IOUtils;
  * forms a single run. A second thread sorts and writes one full buffer while the caller fills the next; it owns
  * {@code runs} until {@link #waitForSpill} returns.
  */
-public final class EventSorter implements Closeable {
+final class EventSorter implements Closeable {
     private static final Comparator<Event> TIME_ORDER = (left, right) -> {
         int comparison = left.getTimestamp().compareTo(right.getTimestamp());
         return comparison != 0 ? comparison : Long.compare(left.getRowNumber(), right.getRowNumber());
     };
 
-    /** The order of release 0.2.0, on which its batch IDs depend. */
-    public static final Comparator<Event> LEGACY_ORDER = Comparator.<Event>comparingDouble(
-                    event -> event.getTimestamp().rounded())
-            .thenComparingLong(Event::getRowNumber);
-
     private static final int BUFFER_BYTES = 16 << 20;
     private static final int MERGE_FAN_IN = 128;
 
-    private final Comparator<Event> order;
     private final Path directory;
     private final int bufferLimitBytes;
     private final int mergeFanIn;
@@ -48,25 +42,15 @@ public final class EventSorter implements Closeable {
     private long bufferBytes;
     private Future<?> pendingSpill = Futures.immediateVoidFuture();
 
-    EventSorter() {
-        this(TIME_ORDER);
-    }
-
     /** Uses the directory in {@code TMPDIR}, which the JVM itself ignores. */
-    EventSorter(Comparator<Event> order) {
+    EventSorter() {
         this(
-                order,
                 Path.of(System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir"))),
                 BUFFER_BYTES,
                 MERGE_FAN_IN);
     }
 
     EventSorter(Path directory, int bufferLimitBytes, int mergeFanIn) {
-        this(TIME_ORDER, directory, bufferLimitBytes, mergeFanIn);
-    }
-
-    private EventSorter(Comparator<Event> order, Path directory, int bufferLimitBytes, int mergeFanIn) {
-        this.order = order;
         this.directory = directory;
         this.bufferLimitBytes = bufferLimitBytes;
         this.mergeFanIn = mergeFanIn;
@@ -89,7 +73,7 @@ public final class EventSorter implements Closeable {
 
     /** Sorts the last events and completes the files. No event may be added afterwards. */
     void finishInput() throws IOException {
-        buffer.sort(order);
+        buffer.sort(TIME_ORDER);
         waitForSpill();
     }
 
@@ -97,7 +81,7 @@ public final class EventSorter implements Closeable {
     Iterator<Event> readEvents() throws IOException {
         List<Iterator<Event>> sources = openRuns(runs);
         sources.add(buffer.iterator());
-        return Iterators.mergeSorted(sources, order);
+        return Iterators.mergeSorted(sources, TIME_ORDER);
     }
 
     @Override
@@ -118,8 +102,9 @@ public final class EventSorter implements Closeable {
     }
 
     private void spillEvents(List<Event> events) throws IOException {
-        events.sort(order);
-        if (runs.isEmpty() || order.compare(events.getFirst(), runs.getLast().getLastEvent()) < 0) {
+        events.sort(TIME_ORDER);
+        if (runs.isEmpty()
+                || TIME_ORDER.compare(events.getFirst(), runs.getLast().getLastEvent()) < 0) {
             runs.add(new SortedRun(directory, 0));
         }
         runs.getLast().appendEvents(events.iterator());
@@ -134,7 +119,7 @@ public final class EventSorter implements Closeable {
         var merged = new SortedRun(directory, runs.getLast().getMergeLevel() + 1);
         runs.add(merged);
         List<SortedRun> sources = runs.subList(runs.size() - 1 - mergeFanIn, runs.size() - 1);
-        merged.appendEvents(Iterators.mergeSorted(openRuns(sources), order));
+        merged.appendEvents(Iterators.mergeSorted(openRuns(sources), TIME_ORDER));
         closeRuns(sources);
     }
 

@@ -54,19 +54,6 @@ public final class SortedEvents implements Closeable {
         }
     }
 
-    /** Returns a copy in {@link EventSorter#LEGACY_ORDER}, which the caller must close. */
-    public SortedEvents sortInLegacyOrder() throws IOException {
-        var legacySorter = new EventSorter(EventSorter.LEGACY_ORDER);
-        try {
-            forEachEvent("Sorting", legacySorter::addEvent);
-            legacySorter.finishInput();
-            return new SortedEvents(schema, legacySorter, summary);
-        } catch (IOException | RuntimeException error) {
-            legacySorter.close();
-            throw error;
-        }
-    }
-
     public EventSchema getSchema() {
         return schema;
     }
@@ -81,15 +68,30 @@ public final class SortedEvents implements Closeable {
                 .convertToMillis(event.getTimestamp().rounded());
     }
 
+    /** Requires that the events have timestamps. */
+    public long getTimestampMicros(Event event) {
+        return Objects.requireNonNull(summary.timestampUnit())
+                .convertToMicros(event.getTimestamp().rounded());
+    }
+
     /** Makes one pass. On a terminal, a progress bar labeled {@code taskName} follows it. */
     public void forEachEvent(String taskName, EventConsumer consumer) throws IOException {
+        forEachRow(taskName, row -> {
+            if (!row.getOutcome().hasUnknownAction()) {
+                consumer.acceptEvent(row);
+            }
+        });
+    }
+
+    /** Also passes the rows that were skipped only for their action, so the sequence does not depend on the schema's actions. */
+    public void forEachRow(String taskName, EventConsumer consumer) throws IOException {
         try (var progress = new Progress(taskName, summary.eventCount(), "", 1)) {
-            for (Iterator<Event> events = sorter.readEvents(); events.hasNext(); ) {
-                Event event = events.next();
+            for (Iterator<Event> rows = sorter.readEvents(); rows.hasNext(); ) {
+                Event row = rows.next();
                 // Whether an event without a timestamp is invalid was unknown when it entered the sorter.
-                if (event.hasTimestamp() || summary.timestampUnit() == null) {
-                    consumer.acceptEvent(event);
-                    progress.addCount(1);
+                if (row.hasTimestamp() == (summary.timestampUnit() != null)) {
+                    consumer.acceptEvent(row);
+                    progress.addCount(row.getOutcome().hasUnknownAction() ? 0 : 1);
                 }
             }
         }

@@ -38,7 +38,7 @@ class EventSorterTest {
                         timestamp,
                         random.longs(2).toArray(),
                         row % 2 == 0 ? null : new int[] {0, 2},
-                        new Event.Outcome(random.nextInt(256) - 1, 129, 2, row % 3 == 0 ? 0.5f : 1)));
+                        new Event.Outcome(random.nextInt(256) - 1, random.nextInt(), 129, 2, row % 3 == 0 ? 0.5f : 1)));
                 sorter.addEvent(events.getLast());
             }
             sorter.finishInput();
@@ -59,7 +59,8 @@ class EventSorterTest {
     @Test
     void namesUnusableTemporaryDirectory() throws IOException {
         try (var sorter = new EventSorter(directory.resolve("absent"), 1, MERGE_FAN_IN)) {
-            sorter.addEvent(new Event(1, EventTimestamp.fromLong(0), new long[1], null, new Event.Outcome(0, 0, 0, 1)));
+            sorter.addEvent(
+                    new Event(1, EventTimestamp.fromLong(0), new long[1], null, new Event.Outcome(0, 0, 0, 0, 1)));
 
             assertThatIOException().isThrownBy(sorter::finishInput).withMessageContainingAll("absent", "TMPDIR");
         }

@@ -1,0 +1,50 @@
+package dev.tuvalu.replay;
+
+import dev.tuvalu.api.EventOutcomes;
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.dataset.Event;
+import dev.tuvalu.dataset.EventSchema;
+import java.util.List;
+
+/** Converts events to the columns of a request. */
+final class EventEncoder {
+    private EventEncoder() {}
+
+    /** Returns a request that lacks only its source. */
+    static SendEventsRequest.Builder encodeEvents(EventSchema schema, List<Event> events) {
+        var outcomes = new EventOutcomes();
+        events.forEach(event -> addOutcome(schema, outcomes, event.getOutcome()));
+        SendEventsRequest.Builder batch = outcomes.buildRequest();
+        var nextIdIndexes = new int[events.size()];
+        for (int feature = 0; feature < schema.features().size(); feature++) {
+            Column.Builder column = Column.newBuilder()
+                    .setFeature(schema.features().get(feature).getName());
+            boolean hasSingleIds = true;
+            for (int index = 0; index < events.size(); index++) {
+                Event event = events.get(index);
+                int idCount = event.getIdCount(feature);
+                hasSingleIds &= idCount == 1;
+                column.addIdCounts(idCount);
+                for (int count = 0; count < idCount; count++) {
+                    column.addIds(event.getIds()[nextIdIndexes[index]++]);
+                }
+            }
+            batch.addColumns(hasSingleIds ? column.clearIdCounts() : column);
+        }
+        return batch;
+    }
+
+    private static void addOutcome(EventSchema schema, EventOutcomes outcomes, Event.Outcome outcome) {
+        for (int objective = 0;
+                !outcome.hasAction() && objective < schema.objectives().size();
+                objective++) {
+            if (outcome.hasLabel(objective)) {
+                outcomes.addLabel(schema.objectives().get(objective), outcome.isPositive(objective));
+            }
+        }
+        String action =
+                outcome.hasAction() ? schema.getActionNames().get(outcome.actionIndex()) : EventOutcomes.NO_ACTION;
+        outcomes.finishEvent(outcomes.addActionName(action), outcome.weight());
+    }
+}

@@ -1,0 +1,92 @@
+package dev.tuvalu.replay;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.EventOutcomes;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.api.v1.SourceRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Applies the rules of {@link SourceRange}. It keeps no fingerprints, like a cluster after its retry horizon. */
+final class FakeCluster implements ReplayCluster {
+    final NavigableMap<String, Source> sources = new TreeMap<>();
+
+    /** The saved batches that have events. */
+    final List<SendEventsRequest> batches = new ArrayList<>();
+
+    /** Runs without the lock. */
+    volatile Consumer<SendEventsRequest> beforeBatch = _ -> {};
+
+    /** Batches with events fail once this many events are saved. */
+    long eventLimit = Long.MAX_VALUE;
+
+    int sourceLimit = Integer.MAX_VALUE;
+    boolean losesResponses;
+
+    @Override
+    public synchronized SourceList listSources() {
+        return SourceList.newBuilder().addAllSources(sources.values()).build();
+    }
+
+    @Override
+    public Acknowledgement sendBatch(SendEventsRequest batch) {
+        beforeBatch.accept(batch);
+        return saveBatch(batch);
+    }
+
+    /** Returns the IDs of the feature "user", in the order in which they were saved. */
+    synchronized List<Long> listUsers() {
+        return batches.stream()
+                .flatMap(batch -> batch.getColumnsList().stream())
+                .filter(column -> column.getFeature().equals("user"))
+                .flatMap(column -> column.getIdsList().stream())
+                .toList();
+    }
+
+    /** Discards the batches from {@code batchCount} on and moves their sources back, as a repair or a rewinding restore does. */
+    synchronized void rewindTo(int batchCount) {
+        while (batches.size() > batchCount) {
+            SourceRange range = batches.removeLast().getSource();
+            setOffset(range, range.getStartOffset());
+        }
+    }
+
+    private synchronized Acknowledgement saveBatch(SendEventsRequest batch) {
+        SourceRange range = batch.getSource();
+        long offset = sources.getOrDefault(range.getName(), Source.getDefaultInstance())
+                .getOffset();
+        if (range.getStartOffset() < offset) {
+            return new Acknowledgement(Delivery.DUPLICATE, offset);
+        }
+        if (range.getStartOffset() > offset) {
+            throw new TuvaluException(ErrorCode.INVALID_ARGUMENT, "gap");
+        }
+        if (!sources.containsKey(range.getName()) && sources.size() >= sourceLimit) {
+            throw new TuvaluException(ErrorCode.TOO_LARGE, "limit of sources");
+        }
+        if (EventOutcomes.countEvents(batch) > 0) {
+            if (batches.stream().mapToLong(EventOutcomes::countEvents).sum() >= eventLimit) {
+                throw new TuvaluException(ErrorCode.UNAVAILABLE, "unreachable");
+            }
+            batches.add(batch);
+        }
+        setOffset(range, range.getEndOffset());
+        return new Acknowledgement(losesResponses ? Delivery.RESENT : Delivery.SAVED, range.getEndOffset());
+    }
+
+    private void setOffset(SourceRange range, long offset) {
+        sources.put(
+                range.getName(),
+                Source.newBuilder()
+                        .setName(range.getName())
+                        .setOffset(offset)
+                        .setEpoch(range.getEpoch())
+                        .build());
+    }
+}
