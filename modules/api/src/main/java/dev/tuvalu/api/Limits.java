@@ -7,6 +7,7 @@ public final class Limits {
     public static final int MAX_ROW_IDS = 50_000;
     public static final int MAX_BATCH_ID_LENGTH = 256;
     public static final int MAX_SOURCE_NAME_LENGTH = 512;
+    public static final int MAX_SOURCE_STATE_BYTES = 1 << 20;
     public static final int MAX_UPDATED_SOURCES = 1000;
 
     /** One action is one byte of a batch. */

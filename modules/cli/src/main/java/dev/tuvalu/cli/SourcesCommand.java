@@ -17,6 +17,7 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -47,7 +48,7 @@ final class SourcesCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
-        UpdateSourcesRequest update = createUpdate();
+        UpdateSourcesRequest.Builder update = createUpdate();
         List<String> names = Stream.concat(update.getSourcesList().stream().map(Source::getName), removedNames.stream())
                 .toList();
         ClusterEndpoint endpoint = cluster.resolveEndpoint();
@@ -56,10 +57,14 @@ final class SourcesCommand extends Subcommand {
                 Map<Fingerprint, Source> sources =
                         SourceNames.indexSources(client.listSources().join().getSourcesList());
                 names.forEach(name -> checkArgument(
-                        sources.containsKey(SourceNames.getFingerprint(name)),
+                        sources.containsKey(SourceNames.getFingerprint(name))
+                                || name.equals(SourceNames.LOST_FINGERPRINTS_MARKER),
                         "The cluster has no source \"%s\"",
                         name));
-                client.updateSources(update).join();
+                update.getSourcesBuilderList()
+                        .forEach(source ->
+                                keepProgress(source, sources.get(SourceNames.getFingerprint(source.getName()))));
+                client.updateSources(update.build()).join();
             }
             for (Source source : client.listSources().join().getSourcesList()) {
                 // Any sender chooses a name, so its control characters must not reach a terminal.
@@ -72,7 +77,20 @@ final class SourcesCommand extends Subcommand {
         return ExitCode.OK;
     }
 
-    private UpdateSourcesRequest createUpdate() {
+    /** The records from the new offset on are validated again, and a rewind of a dead-letter topic trains its records again. */
+    private static void keepProgress(Source.Builder source, @Nullable Source stored) {
+        if (stored == null) {
+            return;
+        }
+        stored.getRejectedRecordsList().stream()
+                .filter(record -> record.getOffset() < source.getOffset())
+                .forEach(source::addRejectedRecords);
+        if (source.getOffset() >= stored.getOffset()) {
+            source.setState(stored.getState());
+        }
+    }
+
+    private UpdateSourcesRequest.Builder createUpdate() {
         var update = UpdateSourcesRequest.newBuilder()
                 .setBatchId(UUID.randomUUID().toString())
                 .addAllRemovedNames(removedNames);
@@ -81,6 +99,6 @@ final class SourcesCommand extends Subcommand {
             checkArgument(parts.matches(), "--set is \"%s\"; expected NAME=OFFSET", assignment);
             update.addSourcesBuilder().setName(parts.group(1)).setOffset(Long.parseLong(parts.group(2)));
         }
-        return update.build();
+        return update;
     }
 }

@@ -76,9 +76,7 @@ public final class PublicServer implements AutoCloseable {
                 .description("1 while the API token file is missing or invalid, otherwise 0")
                 .register(metrics);
         IngestService ingest = services.ingest();
-        var validator = ingest == null
-                ? new RequestValidator(schema, schema.actionLabels()::keySet)
-                : new RequestValidator(schema, ingest::getActionNames, ingest::isRemovedAction);
+        var validator = new RequestValidator(schema);
         var memory = new RequestMemory(schema);
         var operations = new Operations(
                 services, validator, memory, new TokenWaits(settings.maxInFlightBytes(), timer), dataBudget, metrics);

@@ -2,7 +2,6 @@ package dev.tuvalu.frontend;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
@@ -26,7 +25,6 @@ import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.api.v1.VersionVector;
-import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.core.service.IngestService;
@@ -34,7 +32,6 @@ import dev.tuvalu.core.service.RowService;
 import dev.tuvalu.core.service.ScoringService;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -62,11 +59,6 @@ public final class FakeNode implements AdminService, IngestService, ScoringServi
     @Override
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
         return recordRequest(request, TokenResponse.newBuilder().setToken(TOKEN).build());
-    }
-
-    @Override
-    public Set<String> getActionNames() {
-        return Schema.fromConfig(ConfigFactory.load()).actionLabels().keySet();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tuvalu.ingest;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.EventOutcomes;
@@ -16,6 +17,7 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.ActionMasks;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -28,7 +30,7 @@ public final class BatchEncoder {
     private BatchEncoder() {}
 
     /** The result must not be logged if {@link #checkActions} refuses the request. */
-    public static StoredBatch encodeBatch(Schema schema, SendEventsRequest request) {
+    public static AppendBatchRequest encodeBatch(Schema schema, SendEventsRequest request) {
         Column[] columns = sortColumns(schema, request);
         SendEventsRequest hashed = request.toBuilder()
                 .clearColumns()
@@ -37,23 +39,22 @@ public final class BatchEncoder {
         Fingerprint fingerprint = Fingerprint.compute(hashed);
         RoutingHash routingHash = RoutingHash.compute(hashed);
         var batch = StoredBatch.newBuilder()
-                .setRoutingHashHigh(routingHash.high())
-                .setRoutingHashLow(routingHash.low())
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
-                .setSourceName(request.getSource().getName())
-                .setSourceStartOffset(request.getSource().getStartOffset())
-                .setSourceEndOffset(request.getSource().getEndOffset())
-                .addAllSourceExcludedOffsets(request.getSource().getExcludedOffsetsList())
-                .addAllSourceExcludedChecksums(request.getSource().getExcludedChecksumsList())
                 .setIds(encodeIds(columns))
                 .setIdCounts(encodeIdCounts(schema, columns, EventOutcomes.countEvents(request)))
                 .setWeights(encodeWeights(request));
-        if (request.getSource().hasEpoch()) {
-            batch.setSourceEpoch(request.getSource().getEpoch());
+        if (request.hasSource()) {
+            batch.setSource(request.getSource().toBuilder()
+                    .clearObservedToken()
+                    .setUnknownFields(UnknownFieldSet.getDefaultInstance()));
         }
         setLabels(schema, request, batch);
-        return batch.build();
+        return AppendBatchRequest.newBuilder()
+                .setBatch(batch)
+                .setRoutingHashHigh(routingHash.high())
+                .setRoutingHashLow(routingHash.low())
+                .build();
     }
 
     /** Returns the error for a request with an action that {@code schema} lacks, or null. */

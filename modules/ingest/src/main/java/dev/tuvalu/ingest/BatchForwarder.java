@@ -1,8 +1,8 @@
 package dev.tuvalu.ingest;
 
 import dev.tuvalu.core.cluster.Cluster;
-import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import java.time.Duration;
 import java.util.HashMap;
@@ -28,19 +28,19 @@ final class BatchForwarder {
     }
 
     /** The first expiry may only show that the leader's clock was unknown. */
-    CompletableFuture<AppendBatchResponse> forwardBatch(String leader, StoredBatch batch) {
-        return callLeader(leader, batch)
-                .thenCompose(response -> response.getExpired() && !deadlines.isExpired(batch)
-                        ? callLeader(leader, batch)
+    CompletableFuture<AppendBatchResponse> forwardBatch(String leader, AppendBatchRequest request) {
+        return callLeader(leader, request)
+                .thenCompose(response -> response.getExpired() && !deadlines.isExpired(request)
+                        ? callLeader(leader, request)
                         : CompletableFuture.completedFuture(response));
     }
 
-    private CompletableFuture<AppendBatchResponse> callLeader(String leader, StoredBatch batch) {
-        StoredBatch converted = batch.hasDeadlineNanos()
-                ? batch.toBuilder()
-                        .setDeadlineNanos(batch.getDeadlineNanos() + clockOffsetsByNode.getOrDefault(leader, 0L))
+    private CompletableFuture<AppendBatchResponse> callLeader(String leader, AppendBatchRequest request) {
+        AppendBatchRequest converted = request.hasDeadlineNanos()
+                ? request.toBuilder()
+                        .setDeadlineNanos(request.getDeadlineNanos() + clockOffsetsByNode.getOrDefault(leader, 0L))
                         .build()
-                : batch;
+                : request;
         var result = new CompletableFuture<AppendBatchResponse>();
         loop.onComplete(
                 cluster.call(leader, LeaderMethods.APPEND_BATCH, converted, TIMEOUT),

@@ -13,6 +13,7 @@ import dev.tuvalu.api.v1.PartitionStatus;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.cluster.Cluster;
@@ -24,7 +25,6 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Problem;
-import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.NodeContext;
@@ -46,6 +46,7 @@ import dev.tuvalu.ingest.partition.Partition.State;
 import dev.tuvalu.ingest.partition.PartitionContext;
 import dev.tuvalu.ingest.partition.PartitionLeader;
 import dev.tuvalu.ingest.partition.RepairGuard;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import dev.tuvalu.ingest.proto.ConfirmOffsetRequest;
 import dev.tuvalu.ingest.proto.ConfirmOffsetResponse;
@@ -59,7 +60,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -243,31 +243,22 @@ public final class IngestNode implements IngestService {
         }
         hasReceivedEvents.set(true);
         Schema schema = context.schema();
-        // The retry of a saved batch is a duplicate, also after the removal of one of its actions.
+        // The retry of a saved batch is a duplicate, also if one of its actions was removed, or is not yet known to
+        // this node.
         TuvaluException actionError = BatchEncoder.checkActions(schema, request);
-        if (actionError != null && request.hasSource()) {
-            return CompletableFuture.failedFuture(actionError);
-        }
-        StoredBatch batch = deadlines.addDeadline(BatchEncoder.encodeBatch(schema, request));
-        int index = selectPartition(batch);
-        // A leader fences an offset beyond its log's end, unless the batch is a duplicate.
-        StoredBatch routed = actionError != null
-                ? batch.toBuilder().setObservedOffset(Long.MAX_VALUE).build()
+        AppendBatchRequest encoded = deadlines.addDeadline(BatchEncoder.encodeBatch(schema, request));
+        int index = selectPartition(encoded);
+        AppendBatchRequest routed = actionError != null
+                ? encoded.toBuilder().setInvalid(true).build()
                 : SourceRequests.addObservedOffset(
-                        batch, index, request.getSource().getObservedToken());
+                        encoded, index, request.getSource().getObservedToken());
         return routeBatch(routed).thenCompose(appended -> {
             if (appended.getFenced()) {
-                TokenResponse.Builder fenced = FENCED_RESPONSE.toBuilder();
-                if (appended.getExcludedOffsetsCount() > 0) {
-                    fenced.getExclusionsBuilder()
-                            .addAllOffsets(appended.getExcludedOffsetsList())
-                            .addAllChecksums(appended.getExcludedChecksumsList());
-                }
                 return actionError == null
-                        ? CompletableFuture.completedFuture(fenced.build())
+                        ? CompletableFuture.completedFuture(FENCED_RESPONSE)
                         : CompletableFuture.failedFuture(actionError);
             }
-            refuseGap(batch, appended);
+            refuseGap(request.getSource(), appended);
             return tokenMerger
                     .mergeToken(index, appended.getOffset(), previousToken)
                     .thenApply(token -> createResponse(token, appended));
@@ -290,13 +281,19 @@ public final class IngestNode implements IngestService {
         } catch (TuvaluException error) {
             return CompletableFuture.failedFuture(error);
         }
-        return callPartitions(index -> routeBatch(
-                        deadlines.addDeadline(SourceRequests.encodeUpdate(request, index, partitions.size()))))
-                .thenApply(responses -> responses.stream().anyMatch(AppendBatchResponse::getFenced)
-                        ? FENCED_RESPONSE
-                        : createResponse(Token.ofOffsets(responses.stream()
-                                .mapToLong(AppendBatchResponse::getOffset)
-                                .toArray())));
+        return callPartitions(index -> LoopFutures.collectValues(
+                        SourceRequests.encodeUpdate(request, index, partitions.size()).stream()
+                                .map(record -> routeBatch(deadlines.addDeadline(record)))
+                                .toList()))
+                .thenApply(responses ->
+                        responses.stream().flatMap(List::stream).anyMatch(AppendBatchResponse::getFenced)
+                                ? FENCED_RESPONSE
+                                : createResponse(Token.ofOffsets(responses.stream()
+                                        .mapToLong(records -> records.stream()
+                                                .mapToLong(AppendBatchResponse::getOffset)
+                                                .max()
+                                                .orElseThrow())
+                                        .toArray())));
     }
 
     @Override
@@ -335,7 +332,7 @@ public final class IngestNode implements IngestService {
                 .thenApply(this::createResponse);
     }
 
-    private CompletableFuture<AppendBatchResponse> routeBatch(StoredBatch batch) {
+    private CompletableFuture<AppendBatchResponse> routeBatch(AppendBatchRequest batch) {
         int index = selectPartition(batch);
         var attemptCount = new AtomicInteger();
         Function<String, CompletableFuture<AppendBatchResponse>> attempt = leader -> {
@@ -363,21 +360,6 @@ public final class IngestNode implements IngestService {
     }
 
     @Override
-    public Set<String> getActionNames() {
-        cluster.requireView();
-        return context.schema().actionLabels().keySet();
-    }
-
-    @Override
-    public boolean isRemovedAction(String name) {
-        return cluster.getView()
-                .getPlacement()
-                .getRecord()
-                .getRemovedActionsList()
-                .contains(name);
-    }
-
-    @Override
     public Duration getMaxPause() {
         return deadlines.getTimeout();
     }
@@ -399,7 +381,7 @@ public final class IngestNode implements IngestService {
         barrierRouter.handlePlacementChange();
     }
 
-    private CompletableFuture<AppendBatchResponse> sendBatch(String leader, int index, StoredBatch batch) {
+    private CompletableFuture<AppendBatchResponse> sendBatch(String leader, int index, AppendBatchRequest batch) {
         if (deadlines.isExpired(batch)) {
             return CompletableFuture.completedFuture(PartitionLeader.EXPIRED_RESPONSE);
         }
@@ -408,7 +390,7 @@ public final class IngestNode implements IngestService {
                 : forwarders.get(index).forwardBatch(leader, batch);
     }
 
-    private CompletableFuture<AppendBatchResponse> appendForwardedBatch(StoredBatch batch) {
+    private CompletableFuture<AppendBatchResponse> appendForwardedBatch(AppendBatchRequest batch) {
         return admitBatch(batch, partition -> partition.appendBatch(batch))
                 .thenApply(response ->
                         response.toBuilder().setClockNanos(context.getNanos()).build());
@@ -416,7 +398,7 @@ public final class IngestNode implements IngestService {
 
     /** Reserves the batch's memory before it enters a loop's queue, and runs {@code append} on its partition's loop. */
     private CompletableFuture<AppendBatchResponse> admitBatch(
-            StoredBatch batch, Function<Partition, CompletableFuture<AppendBatchResponse>> append) {
+            AppendBatchRequest batch, Function<Partition, CompletableFuture<AppendBatchResponse>> append) {
         int index = selectPartition(batch);
         String diskSpaceError = diskAdmission.getError();
         if (!diskSpaceError.isEmpty()) {
@@ -495,16 +477,16 @@ public final class IngestNode implements IngestService {
     }
 
     /** A connector could mistake a successful response for the acknowledgement of a batch that was not saved. */
-    private static void refuseGap(StoredBatch batch, AppendBatchResponse response) {
-        if (response.getSourceOffset() < batch.getSourceStartOffset()) {
+    private static void refuseGap(SourceRange range, AppendBatchResponse response) {
+        if (response.getSourceOffset() < range.getStartOffset()) {
             throw ErrorMessages.createInvalidArgument(
                     "source.start_offset",
                     "is %d, which leaves a gap; expected the source's offset %d"
-                            .formatted(batch.getSourceStartOffset(), response.getSourceOffset()));
+                            .formatted(range.getStartOffset(), response.getSourceOffset()));
         }
     }
 
-    private int selectPartition(StoredBatch batch) {
+    private int selectPartition(AppendBatchRequest batch) {
         return new RoutingHash(batch.getRoutingHashHigh(), batch.getRoutingHashLow())
                 .selectPartition(partitions.size());
     }

@@ -1,9 +1,9 @@
 package dev.tuvalu.ingest;
 
 import dev.tuvalu.api.v1.SourceList;
-import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import dev.tuvalu.ingest.proto.ConfirmOffsetRequest;
 import dev.tuvalu.ingest.proto.ConfirmOffsetResponse;
@@ -15,8 +15,8 @@ import dev.tuvalu.ingest.proto.ReadStateResponse;
 
 /** The calls that partition leaders serve to other ingest nodes. */
 public final class LeaderMethods {
-    public static final RpcMethod<StoredBatch, AppendBatchResponse> APPEND_BATCH =
-            new RpcMethod<>("AppendBatch", StoredBatch.parser(), AppendBatchResponse.parser(), TrafficClass.STREAM);
+    public static final RpcMethod<AppendBatchRequest, AppendBatchResponse> APPEND_BATCH = new RpcMethod<>(
+            "AppendBatch", AppendBatchRequest.parser(), AppendBatchResponse.parser(), TrafficClass.STREAM);
 
     public static final RpcMethod<GetHeadsRequest, GetHeadsResponse> GET_HEADS = new RpcMethod<>(
             "GetPartitionHeads", GetHeadsRequest.parser(), GetHeadsResponse.parser(), TrafficClass.CONTROL);

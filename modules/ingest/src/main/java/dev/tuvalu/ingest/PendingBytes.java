@@ -1,6 +1,6 @@
 package dev.tuvalu.ingest;
 
-import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the memory of the batches that a node has accepted and not yet acknowledged or refused. Thread-safe. */
@@ -16,16 +16,16 @@ final class PendingBytes {
     }
 
     /** Admits the batch unless the limit has been reached, so a batch larger than the limit is not refused forever. */
-    boolean tryReserve(StoredBatch batch) {
-        long sizeBytes = computeSizeBytes(batch);
+    boolean tryReserve(AppendBatchRequest request) {
+        long sizeBytes = computeSizeBytes(request);
         return reservedBytes.getAndUpdate(bytes -> bytes < limitBytes ? bytes + sizeBytes : bytes) < limitBytes;
     }
 
-    void release(StoredBatch batch) {
-        reservedBytes.addAndGet(-computeSizeBytes(batch));
+    void release(AppendBatchRequest request) {
+        reservedBytes.addAndGet(-computeSizeBytes(request));
     }
 
-    private static long computeSizeBytes(StoredBatch batch) {
-        return (long) batch.getSerializedSize() + OVERHEAD_BYTES;
+    private static long computeSizeBytes(AppendBatchRequest request) {
+        return (long) request.getSerializedSize() + OVERHEAD_BYTES;
     }
 }

@@ -3,11 +3,10 @@ package dev.tuvalu.ingest;
 import com.google.common.collect.Comparators;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.PauseDetector;
 import dev.tuvalu.core.service.IngestService;
-import dev.tuvalu.ingest.source.SourceOffsets;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -49,24 +48,24 @@ public final class RequestDeadlines {
     }
 
     /** Gives the batch of a request that has just been read its deadline. A source's offset never expires, so its batch has none. */
-    public StoredBatch addDeadline(StoredBatch batch) {
-        return SourceOffsets.hasSource(batch)
-                ? batch
-                : batch.toBuilder()
+    public AppendBatchRequest addDeadline(AppendBatchRequest request) {
+        return request.getBatch().hasSource()
+                ? request
+                : request.toBuilder()
                         .setDeadlineNanos(loop.getNanos() + getTimeout().toNanos())
                         .build();
     }
 
     /** A deadline that is further away than the timeout is a time of another clock, and counts as expired. */
-    public boolean isExpired(StoredBatch batch) {
-        if (!batch.hasDeadlineNanos()) {
+    public boolean isExpired(AppendBatchRequest request) {
+        if (!request.hasDeadlineNanos()) {
             return false;
         }
         long timeoutNanos = getTimeout().toNanos();
-        long remainingNanos = batch.getDeadlineNanos() - loop.getNanos();
+        long remainingNanos = request.getDeadlineNanos() - loop.getNanos();
         return remainingNanos <= 0
                 || remainingNanos > timeoutNanos
-                || pauses.hasPausedSince(batch.getDeadlineNanos() - timeoutNanos);
+                || pauses.hasPausedSince(request.getDeadlineNanos() - timeoutNanos);
     }
 
     /** Starts {@code request} unless its sender's deadline has passed, as after a delay in a proxy. 0 is no deadline. */

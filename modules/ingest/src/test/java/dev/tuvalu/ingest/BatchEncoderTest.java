@@ -21,8 +21,11 @@ class BatchEncoderTest {
         var events = new EventBatch(schema);
 
         events.addAll(BatchEncoder.encodeBatch(
-                schema,
-                TestBatches.createBatch(1).toBuilder().setActionNames(0, action).build()));
+                        schema,
+                        TestBatches.createBatch(1).toBuilder()
+                                .setActionNames(0, action)
+                                .build())
+                .getBatch());
 
         EventLabels labels = events.getEventLabels();
         assertThat(IntStream.range(0, 3)

@@ -244,9 +244,9 @@ final class IngestNodeTest {
 
     @Test
     void refusesEntryOfNewerFormat() {
-        ByteString entry = EventEntry.newBuilder().setFormatVersion(8).build().toByteString();
+        ByteString entry = EventEntry.newBuilder().setFormatVersion(9).build().toByteString();
 
-        assertThatThrownBy(() -> EventEntryCodec.decodeEntry(entry)).hasMessageContaining("format_version=8");
+        assertThatThrownBy(() -> EventEntryCodec.decodeEntry(entry)).hasMessageContaining("format_version=9");
     }
 
     @Test

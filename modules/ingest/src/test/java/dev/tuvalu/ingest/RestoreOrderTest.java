@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.SendOperationRequest;
+import dev.tuvalu.core.storage.ControlRecords;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import java.time.Duration;
 import java.util.List;
@@ -33,8 +34,8 @@ class RestoreOrderTest {
 
         assertThat(consumer.getEntries().stream()
                         .flatMap(entry -> EventEntryCodec.decodeEntry(entry).stream())
-                        .filter(batch -> !batch.getOperation().isEmpty())
-                        .map(batch -> EventEntryCodec.decodeOperation(batch.getOperation())
+                        .filter(batch -> !ControlRecords.getRowOperation(batch).isEmpty())
+                        .map(batch -> EventEntryCodec.decodeOperation(ControlRecords.getRowOperation(batch))
                                 .getRestoreId()))
                 .isEqualTo(restoreIds);
     }

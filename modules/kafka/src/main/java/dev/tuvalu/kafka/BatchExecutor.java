@@ -1,7 +1,9 @@
 package dev.tuvalu.kafka;
 
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -53,15 +55,17 @@ final class BatchExecutor {
     }
 
     /** Blocks while the pending batches have {@link #MAX_PENDING_BYTES}. The result is that of {@link RecordSink#saveRecords}. */
-    CompletableFuture<Boolean> submitBatch(
-            SourceRange range, List<ConsumerRecord<byte[], byte[]>> records, CompletableFuture<Boolean> predecessor) {
+    CompletableFuture<Optional<Source>> submitBatch(
+            SourceRange range,
+            List<ConsumerRecord<byte[], byte[]>> records,
+            CompletableFuture<Optional<Source>> predecessor) {
         int sizeBytes = Math.clamp(estimateBytes(records), MIN_BATCH_BYTES, MAX_PENDING_BYTES);
         freeBytes.acquireUninterruptibly(sizeBytes);
         return CompletableFuture.supplyAsync(() -> decoder.decodeRecords(range, records), executor)
                 .thenCombineAsync(
                         predecessor,
-                        (decoded, isPredecessorSaved) ->
-                                isPredecessorSaved && sink.saveRecords(records, decoded, decoder, onFenced),
+                        (decoded, stored) ->
+                                stored.flatMap(source -> sink.saveRecords(source, records, decoded, decoder, onFenced)),
                         executor)
                 .whenComplete((_, _) -> freeBytes.release(sizeBytes));
     }

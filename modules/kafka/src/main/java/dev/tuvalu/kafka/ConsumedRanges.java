@@ -55,11 +55,17 @@ final class ConsumedRanges {
         return topic.getSource(offsets, partition).getOffset();
     }
 
+    boolean hasUnreportedRecords(ClusterOffsets offsets, TopicPartition partition) {
+        return !RejectedRecords.listUnreported(topic.getSource(offsets, partition))
+                .isEmpty();
+    }
+
     /** Includes the partitions of other processes, which may yet be assigned to this one. */
     boolean isFinished(ClusterOffsets offsets) {
         return stopOffsets != null
                 && stopOffsets.entrySet().stream()
-                        .allMatch(stop -> getOffset(offsets, stop.getKey()) >= stop.getValue());
+                        .allMatch(stop -> getOffset(offsets, stop.getKey()) >= stop.getValue()
+                                && !hasUnreportedRecords(offsets, stop.getKey()));
     }
 
     /** Returns {@code offsets}, or later ones if it lacks one of {@code partitions}. */
@@ -83,12 +89,13 @@ final class ConsumedRanges {
         // An offset from "tuvalu sources --set" has no epoch, without which a truncation would go undetected.
         Optional<Integer> epoch =
                 storedEpoch.or(() -> offset == 0 ? Optional.empty() : topic.fetchEpoch(partition, offset));
+        Source.Builder start = source.toBuilder().setName(name);
+        epoch.ifPresent(start::setEpoch);
         var pipeline = new PartitionPipeline(
-                name,
-                new OffsetAndMetadata(offset, epoch, ""),
+                start.build(),
                 stopOffsets == null ? Long.MAX_VALUE : Math.max(offset, stopOffsets.getOrDefault(partition, 0L)),
                 executor);
-        if (!source.getName().equals(name) || !epoch.equals(storedEpoch)) {
+        if (!source.getName().equals(name) || !epoch.equals(storedEpoch) || hasUnreportedRecords(offsets, partition)) {
             pipeline.submitEmptyBatch();
         }
         return pipeline;

@@ -3,6 +3,7 @@ package dev.tuvalu.kafka;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import dev.tuvalu.api.v1.Source;
@@ -31,6 +32,11 @@ record ConsumedTopic(
     /** Clusters store offsets under this name, so its format must never change. */
     String formatSourceName(TopicPartition partition) {
         return "kafka/" + id + "/" + partition.partition() + "/" + settings.group();
+    }
+
+    /** Returns the partition in a result of {@link #formatSourceName}. */
+    static int parsePartition(String sourceName) {
+        return Integer.parseInt(Splitter.on('/').splitToList(sourceName).get(2));
     }
 
     Source getSource(ClusterOffsets offsets, TopicPartition partition) {

@@ -10,8 +10,8 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import java.io.IOException;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** The metrics of one process. Thread-safe. */
 public final class ConsumerMetrics {
@@ -26,6 +26,8 @@ public final class ConsumerMetrics {
     final Counter invalidRecords = createCounter("invalid.records", "Records written to the dead-letter topic");
     final Counter droppedRecords =
             createCounter("dropped.records", "Records that name an ID that was deleted after them");
+    final Counter repeatedRecords =
+            createCounter("repeated.records", "Further copies of dead letters, which are not trained");
     final Counter skippedOffsets = createCounter("skipped.offsets", "Offsets that --skip-to has skipped");
 
     private final LongSupplier getNanos;
@@ -85,11 +87,11 @@ public final class ConsumerMetrics {
     }
 
     /** The duration of {@code saveBatch} counts as a stall. A waiting batch does not block the polling of a quiet partition. */
-    boolean timeBatch(BooleanSupplier saveBatch) {
+    <R> R timeBatch(Supplier<R> saveBatch) {
         long startNanos = getNanos.getAsLong();
         batchStartNanos.add(startNanos);
         try {
-            return saveBatch.getAsBoolean();
+            return saveBatch.get();
         } finally {
             batchStartNanos.remove(startNanos);
         }

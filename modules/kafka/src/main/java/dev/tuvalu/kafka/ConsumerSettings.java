@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -75,6 +77,8 @@ public record ConsumerSettings(
         Map<String, Object> config = createClientConfig();
         // Dead letters may repeat anyway. With idempotence, a write that a new topic has refused once can fail forever.
         config.putIfAbsent(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, "false");
+        // Each chunk of dead letters waits for its predecessor.
+        config.putIfAbsent(ProducerConfig.LINGER_MS_CONFIG, "0");
         return config;
     }
 
@@ -94,6 +98,19 @@ public record ConsumerSettings(
         // A consumer does not poll while it waits for its cluster, and a rebalance of the whole group waits this long
         // for it.
         config.putIfAbsent(ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG, "15000");
+        return config;
+    }
+
+    /** For a consumer that joins no group, and has no {@link PollBudget} to bound a poll's decompressed records. */
+    Map<String, Object> createReaderConfig() {
+        Map<String, Object> config = createConsumerConfig(() -> "");
+        config.keySet()
+                .removeAll(List.of(
+                        ConsumerConfig.GROUP_ID_CONFIG,
+                        ConsumerConfig.GROUP_INSTANCE_ID_CONFIG,
+                        ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG));
+        config.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (_, id) -> id + "-" + UUID.randomUUID());
+        config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 1);
         return config;
     }
 

@@ -2,10 +2,9 @@ package dev.tuvalu.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.primitives.Longs;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -14,13 +13,19 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
-/** Copies invalid records to the dead-letter topic, with headers that name their origin and their error. Thread-safe. */
+/**
+ * Copies invalid records to the dead-letter topic, with headers that name their origin and their error. Thread-safe.
+ *
+ * <p>The {@link DeadLetterIndex} relies on two invariants: all copies of a record are in one partition, and no record is sent before
+ * each one that is at least {@link #MAX_WRITES_IN_FLIGHT} positions earlier is acknowledged.
+ */
 final class DeadLetterWriter {
-    /** The copy's own timestamp is new, because retention would delete a copy with an old one early. */
-    private static final String TIMESTAMP_HEADER = "tuvalu.timestamp";
+    static final int MAX_WRITES_IN_FLIGHT = 32;
+
+    /** The only partition that is independent of the topic's partition count. */
+    private static final int PARTITION = 0;
 
     record InvalidRecord(ConsumerRecord<byte[], byte[]> original, String error) {
         String describeError() {
@@ -36,15 +41,12 @@ final class DeadLetterWriter {
         this.settings = settings;
     }
 
-    /** Returns nothing unless {@code record} has the timestamp header of a dead letter. */
-    static Optional<Long> findOriginalTimestamp(ConsumerRecord<byte[], byte[]> record) {
-        return Optional.ofNullable(record.headers().lastHeader(TIMESTAMP_HEADER))
-                .map(Header::value)
-                .map(value -> Longs.tryParse(new String(value, UTF_8)));
-    }
-
     /** Returns when the brokers have acknowledged every record, after any outage. One that is too large is written without its content. */
     void writeRecords(List<InvalidRecord> records) {
+        Lists.partition(records, MAX_WRITES_IN_FLIGHT).forEach(this::writeChunk);
+    }
+
+    private void writeChunk(List<InvalidRecord> records) {
         List<Future<RecordMetadata>> writes =
                 records.stream().map(this::sendCopy).toList();
         for (int index = 0; index < records.size(); index++) {
@@ -58,7 +60,8 @@ final class DeadLetterWriter {
     private boolean writeRecord(InvalidRecord invalid) {
         Throwable failure = awaitFailure(sendCopy(invalid));
         if (failure instanceof RecordTooLargeException) {
-            failure = awaitFailure(sendRecord(new ProducerRecord<>(settings.deadLetterTopic(), null), invalid));
+            failure = awaitFailure(
+                    sendRecord(new ProducerRecord<>(settings.deadLetterTopic(), PARTITION, null, null), invalid));
         }
         if (failure != null) {
             throw new KafkaException(
@@ -71,7 +74,7 @@ final class DeadLetterWriter {
 
     private Future<RecordMetadata> sendCopy(InvalidRecord invalid) {
         ConsumerRecord<byte[], byte[]> original = invalid.original();
-        var copy = new ProducerRecord<>(settings.deadLetterTopic(), original.key(), original.value());
+        var copy = new ProducerRecord<>(settings.deadLetterTopic(), PARTITION, original.key(), original.value());
         original.headers().forEach(copy.headers()::add);
         return sendRecord(copy, invalid);
     }
@@ -79,10 +82,13 @@ final class DeadLetterWriter {
     private Future<RecordMetadata> sendRecord(ProducerRecord<byte[], byte[]> deadLetter, InvalidRecord invalid) {
         deadLetter
                 .headers()
-                .add("tuvalu.topic", encodeText(invalid.original().topic()))
-                .add("tuvalu.partition", encodeText(invalid.original().partition()))
-                .add("tuvalu.offset", encodeText(invalid.original().offset()))
-                .add(TIMESTAMP_HEADER, encodeText(DeletionFilter.getTimestamp(invalid.original())))
+                .add(DeadLetterId.TOPIC_HEADER, encodeText(invalid.original().topic()))
+                .add(
+                        DeadLetterId.PARTITION_HEADER,
+                        encodeText(invalid.original().partition()))
+                .add(DeadLetterId.OFFSET_HEADER, encodeText(invalid.original().offset()))
+                .add(DeadLetterId.TIMESTAMP_HEADER, encodeText(DeletionFilter.getTimestamp(invalid.original())))
+                .add(DeadLetterId.DESTINATION_HEADER, encodeText(settings.deadLetterTopic()))
                 .add("tuvalu.group", encodeText(settings.group()))
                 .add("tuvalu.error", encodeText(invalid.error()));
         return producer.send(deadLetter);

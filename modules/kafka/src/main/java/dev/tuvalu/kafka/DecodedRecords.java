@@ -66,8 +66,7 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
                 valid.size() - retained.size());
     }
 
-    private static JsonEventDecoder.Result decodeValues(
-            Topology topology, List<ConsumerRecord<byte[], byte[]>> records) {
+    static JsonEventDecoder.Result decodeValues(Topology topology, List<ConsumerRecord<byte[], byte[]>> records) {
         return new JsonEventDecoder(topology)
                 .decodeEvents(
                         Lists.transform(records, record -> Objects.requireNonNullElse(record.value(), EMPTY_VALUE)));

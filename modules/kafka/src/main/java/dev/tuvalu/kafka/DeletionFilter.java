@@ -20,7 +20,7 @@ record DeletionFilter(Schema schema, DeletionSet deletions) {
                 1,
                 Math.min(
                         record.timestamp(),
-                        DeadLetterWriter.findOriginalTimestamp(record).orElse(Long.MAX_VALUE)));
+                        DeadLetterId.findOriginalTimestamp(record).orElse(Long.MAX_VALUE)));
     }
 
     /** Omits each record with a deleted ID outside a list. */

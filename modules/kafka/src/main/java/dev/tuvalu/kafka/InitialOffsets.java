@@ -3,6 +3,7 @@ package dev.tuvalu.kafka;
 import static java.util.Objects.requireNonNull;
 
 import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.client.TuvaluClient;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -54,7 +55,7 @@ record InitialOffsets(
             startOffsets.forEach((partition, startOffset) -> {
                 OffsetAndMetadata skip = pendingSkips.get(partition);
                 var position = skip != null && skip.offset() > startOffset ? skip : new OffsetAndMetadata(startOffset);
-                if (tryMoveOffset(partition, topic.getSource(offsets, partition).getOffset(), position)) {
+                if (tryMoveOffset(partition, topic.getSource(offsets, partition), position)) {
                     pendingSkips.remove(partition);
                     reportSkip(partition, startOffset, position.offset());
                 }
@@ -123,10 +124,10 @@ record InitialOffsets(
                 committed.offset());
     }
 
-    /** Returns false if the cluster's offset is no longer {@code storedOffset}. */
-    private boolean tryMoveOffset(TopicPartition partition, long storedOffset, OffsetAndMetadata position) {
+    /** Returns false if the cluster's offset is no longer that of {@code stored}. */
+    private boolean tryMoveOffset(TopicPartition partition, Source stored, OffsetAndMetadata position) {
         var pipeline = new PartitionPipeline(
-                topic.formatSourceName(partition), new OffsetAndMetadata(storedOffset), position.offset(), executor);
+                stored.toBuilder().setName(topic.formatSourceName(partition)).build(), position.offset(), executor);
         pipeline.addRecords(List.of(), position);
         pipeline.submitEmptyBatch();
         pipeline.awaitBatches(0);

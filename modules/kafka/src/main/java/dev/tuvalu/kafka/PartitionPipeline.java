@@ -1,11 +1,13 @@
 package dev.tuvalu.kafka;
 
 import com.google.common.collect.Lists;
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -16,7 +18,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * batch, no later one is sent. Confined to the polling thread.
  */
 final class PartitionPipeline {
-    private record Batch(long endOffset, CompletableFuture<Boolean> isSaved) {}
+    private record Batch(long endOffset, CompletableFuture<Optional<Source>> result) {}
 
     private final String sourceName;
     private final long stopOffset;
@@ -24,18 +26,24 @@ final class PartitionPipeline {
     private final Deque<Batch> pendingBatches = new ArrayDeque<>();
     private List<ConsumerRecord<byte[], byte[]>> bufferedRecords = new ArrayList<>();
 
+    /** The source as the cluster stores it after the latest submitted batch, or nothing after a refusal. */
+    private CompletableFuture<Optional<Source>> latestResult;
+
     private OffsetAndMetadata readPosition;
     private long submittedOffset;
     private long savedOffset;
     private boolean isRefused;
 
-    PartitionPipeline(String sourceName, OffsetAndMetadata position, long stopOffset, BatchExecutor executor) {
-        this.sourceName = sourceName;
+    /** Starts at the offset and the epoch of {@code source}, which the cluster has stored. */
+    PartitionPipeline(Source source, long stopOffset, BatchExecutor executor) {
+        this.sourceName = source.getName();
         this.stopOffset = stopOffset;
         this.executor = executor;
-        readPosition = position;
-        submittedOffset = position.offset();
-        savedOffset = position.offset();
+        latestResult = CompletableFuture.completedFuture(Optional.of(source));
+        readPosition = new OffsetAndMetadata(
+                source.getOffset(), source.hasEpoch() ? Optional.of(source.getEpoch()) : Optional.empty(), "");
+        submittedOffset = source.getOffset();
+        savedOffset = source.getOffset();
     }
 
     /** Buffers all records from the read position up to {@code nextPosition}, except those from the stop offset on. */
@@ -77,7 +85,7 @@ final class PartitionPipeline {
 
     /** Updates the state from the completed batches, and throws the failure of one. */
     void collectResults() {
-        while (!pendingBatches.isEmpty() && pendingBatches.element().isSaved().isDone()) {
+        while (!pendingBatches.isEmpty() && pendingBatches.element().result().isDone()) {
             awaitBatches(pendingBatches.size() - 1);
         }
     }
@@ -85,7 +93,7 @@ final class PartitionPipeline {
     void awaitBatches(int maxPendingCount) {
         while (pendingBatches.size() > maxPendingCount) {
             Batch batch = pendingBatches.remove();
-            if (batch.isSaved().join()) {
+            if (batch.result().join().isPresent()) {
                 savedOffset = batch.endOffset();
             } else {
                 isRefused = true;
@@ -120,10 +128,8 @@ final class PartitionPipeline {
                 .setStartOffset(submittedOffset)
                 .setEndOffset(end.offset());
         end.leaderEpoch().ifPresent(range::setEpoch);
-        CompletableFuture<Boolean> predecessor = isIdle()
-                ? CompletableFuture.completedFuture(!isRefused)
-                : pendingBatches.getLast().isSaved();
-        pendingBatches.add(new Batch(end.offset(), executor.submitBatch(range.build(), records, predecessor)));
+        latestResult = executor.submitBatch(range.build(), records, latestResult);
+        pendingBatches.add(new Batch(end.offset(), latestResult));
         submittedOffset = end.offset();
     }
 

@@ -179,7 +179,9 @@ final class PollLoop implements ConsumerRebalanceListener {
 
     private boolean hasMoved(TopicPartition partition, PartitionPipeline pipeline, ClusterOffsets offsets) {
         return pipeline.isIdle()
-                && (pipeline.isRefused() || ranges.getOffset(offsets, partition) != pipeline.getSavedOffset());
+                && (pipeline.isRefused()
+                        || ranges.getOffset(offsets, partition) != pipeline.getSavedOffset()
+                        || ranges.hasUnreportedRecords(offsets, partition));
     }
 
     private void startPipelines(Collection<TopicPartition> partitions, ClusterOffsets offsets) {

@@ -1,6 +1,5 @@
 package dev.tuvalu.kafka;
 
-import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.api.ErrorCode;
@@ -8,21 +7,20 @@ import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.client.CallListener;
 import dev.tuvalu.client.ResendDetector;
-import dev.tuvalu.core.data.Exclusion;
 import dev.tuvalu.kafka.DeadLetterWriter.InvalidRecord;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -30,7 +28,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Saves valid records in the cluster and invalid ones in the dead-letter topic. Thread-safe; calls block. */
+/**
+ * Saves valid records in the cluster and invalid ones in the dead-letter topic. Thread-safe; calls block.
+ *
+ * <p>One log entry decides about every record of a batch: it has the events, and lists the rejected records. Their dead letters are
+ * written after its commit, and before the source's next batch, which removes that list. So a dead letter exists only for a record
+ * that is not trained, and a successor writes any that is missing.
+ */
 final class RecordSink {
     /** The consumer fails once consecutive batches have this many more invalid records than valid ones. */
     static final int MAX_INVALID_EXCESS = 100;
@@ -43,6 +47,7 @@ final class RecordSink {
     private final BiFunction<SendEventsRequest, CallListener, CompletableFuture<TokenResponse>> sendEvents;
     private final Supplier<ClusterOffsets> fetchOffsets;
     private final DeadLetterWriter deadLetters;
+    private final Function<Source, List<InvalidRecord>> readUnreportedRecords;
     private final ConsumerSettings settings;
     private final ConsumerMetrics metrics;
     private final RateLimiter warnings = RateLimiter.create(WARNINGS_PER_SECOND);
@@ -52,124 +57,140 @@ final class RecordSink {
             BiFunction<SendEventsRequest, CallListener, CompletableFuture<TokenResponse>> sendEvents,
             Supplier<ClusterOffsets> fetchOffsets,
             DeadLetterWriter deadLetters,
+            Function<Source, List<InvalidRecord>> readUnreportedRecords,
             ConsumerSettings settings,
             ConsumerMetrics metrics) {
         this.sendEvents = sendEvents;
         this.fetchOffsets = fetchOffsets;
         this.deadLetters = deadLetters;
+        this.readUnreportedRecords = readUnreportedRecords;
         this.settings = settings;
         this.metrics = metrics;
     }
 
     /**
-     * Returns whether the source's offset is now the end of the range. If not, it has moved by another cause.
+     * Returns the source as it is stored at the end of the range, or nothing if its offset has moved by another cause.
      *
-     * <p>The cluster excludes a record before its dead letter is written, and the dead letter is written before the source passes it.
-     * So no consumer trains that record, whichever actions it knows, and none omits its dead letter.
-     *
+     * @param stored the source at the start of the range
      * @param decoded the first result of {@code decoder} for {@code records}
      * @param onFenced gets the observed token of a fenced batch, and returns once {@code decoder} uses a later one
      */
-    boolean saveRecords(
+    Optional<Source> saveRecords(
+            Source stored,
             List<ConsumerRecord<byte[], byte[]>> records,
             DecodedRecords decoded,
             DecodedRecords.Decoder decoder,
             Consumer<String> onFenced) {
-        return metrics.timeBatch(() -> saveWithRetries(records, decoded, decoder, onFenced));
+        return metrics.timeBatch(() -> {
+            writeUnreportedRecords(stored);
+            BatchRecords batch = BatchRecords.classifyRecords(stored, records);
+            return saveWithRetries(
+                    stored,
+                    batch,
+                    batch.candidates().size() == records.size()
+                            ? decoded
+                            : decoder.decodeRecords(decoded.request().getSource(), batch.candidates()),
+                    decoder,
+                    onFenced);
+        });
     }
 
-    private boolean saveWithRetries(
-            List<ConsumerRecord<byte[], byte[]>> records,
+    private Optional<Source> saveWithRetries(
+            Source stored,
+            BatchRecords batch,
             DecodedRecords decoded,
             DecodedRecords.Decoder decoder,
             Consumer<String> onFenced) {
-        var exclusions = new LinkedHashSet<Exclusion>();
         var resends = new ResendDetector();
         while (true) {
             SourceRange range = decoded.request().getSource();
             int eventCount = EventOutcomes.countEvents(decoded.request());
-            List<InvalidRecord> invalidRecords = decoded.invalidRecords();
-            checkInvalidRecords(invalidRecords, eventCount);
-            if (!invalidRecords.isEmpty()) {
-                invalidRecords.forEach(invalid -> exclusions.add(createExclusion(invalid.original())));
-                if (!tryExcludeOffsets(range, exclusions, decoder)) {
-                    return false;
-                }
-                writeDeadLetters(invalidRecords);
-            }
-            SendEventsRequest request = decoded.request().toBuilder()
-                    .setSource(addExclusions(range, exclusions))
-                    .build();
+            checkInvalidRecords(decoded.invalidRecords(), eventCount);
+            List<InvalidRecord> rejected = batch.listRejectedRecords(decoded);
+            SendEventsRequest.Builder request = decoded.request().toBuilder();
+            rejected.forEach(invalid ->
+                    request.getSourceBuilder().addRejectedRecords(RejectedRecords.createRejection(invalid.original())));
+            batch.state().ifPresent(request.getSourceBuilder()::setState);
+            TokenResponse response;
             try {
-                TokenResponse response = sendBatch(request, resends);
-                if (response == null) {
-                    return false;
-                }
-                if (!response.getFenced()) {
-                    boolean isSaved = response.getSourceOffset() == range.getEndOffset();
-                    if (isSaved && resends.mayHaveSaved(response)) {
-                        metrics.savedEvents.increment(eventCount);
-                        metrics.droppedRecords.increment(decoded.droppedCount());
-                    }
-                    return isSaved;
-                }
-                List<Exclusion> stored = Exclusion.zipLists(
-                        response.getExclusions().getOffsetsList(),
-                        response.getExclusions().getChecksumsList());
-                if (exclusions.addAll(stored)) {
-                    // The consumer that excluded them may have ended before it wrote their dead letters.
-                    writeDeadLetters(selectExcludedRecords(records, Set.copyOf(stored)));
-                } else {
-                    onFenced.accept(range.getObservedToken());
-                }
+                response = sendBatch(request.build(), resends);
             } catch (TuvaluException error) {
                 awaitActionChange(error);
+                decoded = decoder.decodeRecords(range, batch.candidates());
+                continue;
             }
-            decoded = decoder.decodeRecords(
-                    range,
-                    records.stream()
-                            .filter(record -> !createExclusion(record).isCoveredBy(exclusions))
-                            .toList());
+            if (response != null && response.getFenced()) {
+                onFenced.accept(range.getObservedToken());
+                decoded = decoder.decodeRecords(range, batch.candidates());
+                continue;
+            }
+            if (response == null || response.getSourceOffset() != range.getEndOffset()) {
+                return Optional.empty();
+            }
+            invalidExcess.accumulateAndGet(
+                    decoded.invalidRecords().size() - eventCount, (excess, change) -> Math.max(0, excess + change));
+            if (resends.mayHaveSaved(response)) {
+                metrics.savedEvents.increment(eventCount);
+                metrics.droppedRecords.increment(decoded.droppedCount());
+                metrics.repeatedRecords.increment(batch.copyCount());
+            }
+            if (response.getDuplicate()) {
+                return finishDuplicate(range, decoder);
+            }
+            writeDeadLetters(rejected);
+            Source advanced = stored.toBuilder()
+                    .setOffset(range.getEndOffset())
+                    .setState(batch.state().orElse(stored.getState()))
+                    .build();
+            return rejected.isEmpty()
+                    ? Optional.of(removeReportedRecords(advanced))
+                    : confirmDeadLetters(advanced, decoder);
         }
     }
 
-    /** Returns false if the source's offset is no longer the start of {@code range}. */
-    private boolean tryExcludeOffsets(SourceRange range, Set<Exclusion> exclusions, DecodedRecords.Decoder decoder) {
+    /** The saved batch may be that of another consumer, which has rejected other records. */
+    private Optional<Source> finishDuplicate(SourceRange range, DecodedRecords.Decoder decoder) {
+        Source saved = fetchOffsets.get().getSource(range.getName());
+        if (saved.getOffset() != range.getEndOffset()) {
+            return Optional.empty();
+        }
+        return writeUnreportedRecords(saved) ? confirmDeadLetters(saved, decoder) : Optional.of(saved);
+    }
+
+    /** Returns false if {@code source} has none. */
+    private boolean writeUnreportedRecords(Source source) {
+        if (RejectedRecords.listUnreported(source).isEmpty()) {
+            return false;
+        }
+        writeDeadLetters(readUnreportedRecords.apply(source));
+        return true;
+    }
+
+    /** Sends an empty batch, because a quiet partition has no next one. */
+    private Optional<Source> confirmDeadLetters(Source source, DecodedRecords.Decoder decoder) {
+        var range = SourceRange.newBuilder()
+                .setName(source.getName())
+                .setStartOffset(source.getOffset())
+                .setEndOffset(source.getOffset())
+                .build();
+        // Without the decoder's observed token, the batch is not fenced.
         TokenResponse response = sendBatch(
                 decoder.decodeRecords(range, List.of()).request().toBuilder()
-                        .setSource(addExclusions(range, exclusions)
-                                .setEndOffset(range.getStartOffset())
-                                .clearEpoch()
-                                .clearObservedToken())
+                        .setSource(range)
                         .build(),
                 new ResendDetector());
-        return response != null && response.getSourceOffset() == range.getStartOffset();
+        return response != null && response.getSourceOffset() == source.getOffset()
+                ? Optional.of(removeReportedRecords(source))
+                : Optional.empty();
     }
 
-    private static SourceRange.Builder addExclusions(SourceRange range, Set<Exclusion> exclusions) {
-        return range.toBuilder()
-                .addAllExcludedOffsets(Exclusion.listOffsets(exclusions))
-                .addAllExcludedChecksums(Exclusion.listChecksums(exclusions));
-    }
-
-    /** The checksum distinguishes the records that have one offset before and after a truncation. Clusters store it, so it must never change. */
-    private static Exclusion createExclusion(ConsumerRecord<byte[], byte[]> record) {
-        int checksum = Hashing.crc32c()
-                .newHasher()
-                .putLong(record.timestamp())
-                .putBytes(Objects.requireNonNullElse(record.value(), new byte[0]))
-                .hash()
-                .asInt();
-        return new Exclusion(record.offset(), checksum);
-    }
-
-    private static List<InvalidRecord> selectExcludedRecords(
-            List<ConsumerRecord<byte[], byte[]>> records, Set<Exclusion> exclusions) {
-        return records.stream()
-                .filter(record -> createExclusion(record).isCoveredBy(exclusions))
-                .map(record -> new InvalidRecord(
-                        record, "was invalid at an earlier read, such as before its action was added"))
-                .toList();
+    private static Source removeReportedRecords(Source source) {
+        return source.toBuilder()
+                .clearRejectedRecords()
+                .addAllRejectedRecords(source.getRejectedRecordsList().stream()
+                        .filter(rejection -> rejection.getOffset() >= source.getOffset())
+                        .toList())
+                .build();
     }
 
     private void writeDeadLetters(List<InvalidRecord> records) {
@@ -191,11 +212,12 @@ final class RecordSink {
     }
 
     private void checkInvalidRecords(List<InvalidRecord> records, int eventCount) {
-        long excess = invalidExcess.updateAndGet(previous -> Math.max(0, previous + records.size() - eventCount));
+
         if (records.isEmpty()) {
             return;
         }
-        if (excess >= MAX_INVALID_EXCESS && !settings.skipsInvalidRecords()) {
+        if (invalidExcess.get() + records.size() - eventCount >= MAX_INVALID_EXCESS
+                && !settings.skipsInvalidRecords()) {
             throw new KafkaException(
                     "Most records are invalid, such as that in %s; correct the cause, or pass --skip-invalid to continue without them"
                             .formatted(records.getFirst().describeError()));

@@ -17,6 +17,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Connects the Kafka clients to a cluster. */
@@ -59,6 +60,13 @@ public final class TopicConsumer {
                         },
                         () -> ClusterOffsets.fetchOffsets(client),
                         new DeadLetterWriter(producer, settings),
+                        new RejectedRecordReader(
+                                settings,
+                                () -> new KafkaConsumer<>(
+                                        settings.createReaderConfig(),
+                                        new ByteArrayDeserializer(),
+                                        new ByteArrayDeserializer()),
+                                client::getTopology)::readRecords,
                         settings,
                         metrics);
                 var executor = new BatchExecutor(

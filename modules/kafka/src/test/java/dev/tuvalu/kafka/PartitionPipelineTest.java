@@ -2,8 +2,8 @@ package dev.tuvalu.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.ImmutableMap;
 import com.typesafe.config.ConfigFactory;
@@ -12,20 +12,25 @@ import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.RejectedRecord;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.DeletionSet;
-import dev.tuvalu.core.data.Exclusion;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -36,23 +41,27 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each valid record's user is its offset. Unless a response is queued, the cluster saves every batch. */
 class PartitionPipelineTest {
     private static final Topology TOPOLOGY =
             Schema.fromConfig(ConfigFactory.load()).buildTopology().build();
+
+    private static final Topology WITHOUT_LIKE =
+            TOPOLOGY.toBuilder().removeActionLabels("like").build();
 
     private final MockProducer<byte[], byte[]> producer =
             new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer()) {
@@ -68,15 +77,15 @@ class PartitionPipelineTest {
     private final List<String> sentBatches = new ArrayList<>();
     private final AtomicLong nowNanos = new AtomicLong();
     private final ConsumerMetrics metrics = new ConsumerMetrics(nowNanos::get);
+    private final Source.Builder storedSource = Source.newBuilder().setName("kafka/id/0/feed");
+    private final SortedMap<Long, ConsumerRecord<byte[], byte[]>> topicRecords = new TreeMap<>();
+    private String topic = "events";
     private PartitionPipeline pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
     private final Queue<Topology> topologies = new ArrayDeque<>();
     private Optional<Topology> staleTopology = Optional.empty();
-    private final List<Exclusion> excludedOffsets = new ArrayList<>();
-    private final List<SourceRange> exclusionRanges = new ArrayList<>();
-    private long clusterOffset;
-    private int maxExclusionCount = Integer.MAX_VALUE;
-    private int refusedExclusionCount;
+    private final List<Long> trainedUsers = new ArrayList<>();
     private int expiredWriteCount;
+    private boolean failsConfirmation;
     private Runnable duringWrite = () -> {};
     private DeletionSet deletions = DeletionSet.EMPTY;
     private DeletionSet clusterDeletions = DeletionSet.EMPTY;
@@ -118,8 +127,7 @@ class PartitionPipelineTest {
         if (isResent) {
             addFailure(ErrorCode.UNAVAILABLE);
         }
-        responses.add(CompletableFuture.completedFuture(
-                TokenResponse.newBuilder().setSourceOffset(1).setDuplicate(true).build()));
+        storedSource.setOffset(1);
 
         submitRecords(1, createRecord(0));
 
@@ -180,7 +188,7 @@ class PartitionPipelineTest {
     }
 
     @Test
-    void deadLetterIsNotTrainedWhenItsActionReplacesARemovedOne() {
+    void onlyTheSavedAttemptDecidesAboutDeadLettersWhenAnActionReplacesARemovedOne() {
         Topology replaced = TOPOLOGY.toBuilder()
                 .removeActionLabels("like")
                 .putActionLabels("buy", true)
@@ -191,105 +199,165 @@ class PartitionPipelineTest {
 
         submitRecords(2, createRecord(0), createRecord(1, buy));
 
-        assertThat(sentBatches).containsExactly("0-2 [0]", "0-2 []");
-        assertThat(producer.history()).hasSize(2);
+        assertThat(sentBatches).containsExactly("0-2 [0]", "0-2 [1]");
+        assertThat(producer.history())
+                .map(ProducerRecord::value)
+                .containsExactly(createRecord(0).value());
     }
 
     @Test
-    void deadLetterIsNotTrainedWhenItsRecordIsReadAgain() {
-        topologies.add(TOPOLOGY.toBuilder().removeActionLabels("like").build());
+    void recordOfAnUnsavedBatchGetsNoDeadLetterAndIsValidatedAgain() {
+        topologies.add(WITHOUT_LIKE);
         addFailure(ErrorCode.UNAUTHENTICATED);
         assertThatThrownBy(() -> submitRecords(1, createRecord(0))).hasRootCauseMessage("UNAUTHENTICATED");
-        pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
+        restartPipeline();
 
         submitRecords(1, createRecord(0));
 
-        assertThat(producer.history()).isNotEmpty();
-        assertThat(metrics.getCounts().eventCount()).isZero();
-        assertThat(clusterOffset).isEqualTo(1);
+        assertThat(producer.history()).isEmpty();
+        assertThat(trainedUsers).containsExactly(0L);
     }
 
     @Test
-    void successorWritesTheDeadLetterOfAnExcludedOffset() {
-        topologies.add(TOPOLOGY.toBuilder().removeActionLabels("like").build());
+    void successorWritesTheDeadLetterOfARejectedRecordBeforeItsNextBatch() {
+        topologies.add(WITHOUT_LIKE);
         producer.sendException = new KafkaException("refused");
         assertThatThrownBy(() -> submitRecords(1, createRecord(0))).hasRootCauseMessage("refused");
+        restartPipeline();
+        assertThatThrownBy(() -> submitRecords(2, createRecord(1))).hasRootCauseMessage("refused");
+        assertThat(storedSource.getOffset()).isEqualTo(1);
         producer.sendException = null;
-        pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
+        restartPipeline();
 
-        submitRecords(2, createRecord(0), createRecord(1));
+        submitRecords(2, createRecord(1));
 
-        assertThat(sentBatches).containsExactly("0-2 [0, 1]", "0-2 [1]");
+        assertThat(trainedUsers).containsExactly(1L);
         assertThat(producer.history())
-                .singleElement()
-                .extracting(ProducerRecord::value)
-                .isEqualTo(createRecord(0).value());
+                .map(ProducerRecord::value)
+                .containsExactly(createRecord(0).value());
+        assertThat(storedSource.getRejectedRecordsList()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Each copy has its own offset in the dead-letter topic",
-            withExceptions = AssertionError.class)
-    void trainsARepeatedDeadLetterOnce() {
-        topologies.add(TOPOLOGY.toBuilder().removeActionLabels("like").build());
-        addFailure(ErrorCode.UNAUTHENTICATED);
-        assertThatThrownBy(() -> submitRecords(1, createRecord(0))).hasRootCauseMessage("UNAUTHENTICATED");
-        pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
-        submitRecords(1, createRecord(0));
-        // The dead-letter topic is another source.
-        clusterOffset = 0;
-        pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
+    void writesTheDeadLettersOfAnotherConsumerThatHasSavedTheSameRange() {
+        String skip = new String(createRecord(1).value(), UTF_8).replace("like", "skip");
+        ConsumerRecord<byte[], byte[]> rejectedByOther = createRecord(1, skip);
+        storedSource.setOffset(2).addRejectedRecords(RejectedRecords.createRejection(rejectedByOther));
+        topologies.add(WITHOUT_LIKE);
 
-        for (ProducerRecord<byte[], byte[]> deadLetter : producer.history()) {
-            ConsumerRecord<byte[], byte[]> record = createRecord(clusterOffset, new String(deadLetter.value(), UTF_8));
-            deadLetter.headers().forEach(record.headers()::add);
-            submitRecords(clusterOffset + 1, record);
+        submitRecords(2, createRecord(0), rejectedByOther);
+
+        assertThat(producer.history()).map(ProducerRecord::value).containsExactly(rejectedByOther.value());
+        assertThat(storedSource.getRejectedRecordsList()).isEmpty();
+    }
+
+    /** An older release wrote dead letters before the source passed them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotTrainAValidRecordThatIsStoredAsRejected(boolean hasChecksum) {
+        RejectedRecord rejection = RejectedRecords.createRejection(createRecord(2));
+        storedSource.addRejectedRecords(
+                hasChecksum ? rejection : rejection.toBuilder().clearChecksum().build());
+        restartPipeline();
+
+        submitRecords(4, createRecord(0), createRecord(1), createRecord(2), createRecord(3));
+
+        assertThat(trainedUsers).containsExactly(0L, 1L, 3L);
+        assertThat(producer.history())
+                .map(ProducerRecord::value)
+                .containsExactly(createRecord(2).value());
+    }
+
+    @Test
+    void trainsARepeatedDeadLetterOnce() {
+        topologies.add(WITHOUT_LIKE);
+        failsConfirmation = true;
+        assertThatThrownBy(() -> submitRecords(1, createRecord(0))).hasRootCauseMessage("UNAUTHENTICATED");
+        failsConfirmation = false;
+        restartPipeline();
+        submitRecords(2);
+        assertThat(producer.history()).hasSize(2);
+
+        for (ConsumerRecord<byte[], byte[]> deadLetter : switchToDeadLetterTopic()) {
+            restartPipeline();
+            submitRecords(deadLetter.offset() + 1, deadLetter);
         }
 
-        assertThat(metrics.getCounts().eventCount()).isEqualTo(1);
+        assertThat(trainedUsers).containsExactly(0L);
+        assertThat(metrics.repeatedRecords.count()).isEqualTo(1);
+    }
+
+    /** Each topic is the dead-letter topic of the preceding one, and only the last one's consumer knows every action. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void trainsEachRecordOnceThroughFailuresAndDeadLettersOfDeadLetters(int seed) {
+        var random = new Random(seed);
+        List<ConsumerRecord<byte[], byte[]>> records = LongStream.range(0, 200)
+                .mapToObj(PartitionPipelineTest::createRecord)
+                .toList();
+        for (int depth = 0; depth < 3; depth++) {
+            while (storedSource.getOffset() < records.size() || storedSource.getRejectedRecordsCount() > 0) {
+                topologies.clear();
+                topologies.addAll(Collections.nCopies(2, depth < 2 && random.nextInt(4) > 0 ? WITHOUT_LIKE : TOPOLOGY));
+                failsConfirmation = random.nextBoolean();
+                producer.sendException = random.nextInt(4) == 0 ? new KafkaException("refused") : null;
+                int startOffset = (int) storedSource.getOffset();
+                int endOffset = Math.min(records.size(), startOffset + random.nextInt(4));
+                restartPipeline();
+                records.forEach(record -> topicRecords.put(record.offset(), record));
+                pipeline.addRecords(records.subList(startOffset, endOffset), new OffsetAndMetadata(endOffset));
+                Throwable failure = catchThrowable(() -> {
+                    pipeline.submitBatches(3);
+                    pipeline.submitEmptyBatch();
+                    pipeline.awaitBatches(0);
+                });
+                if (failure != null) {
+                    assertThat(failure).rootCause().hasMessageMatching("refused|UNAUTHENTICATED");
+                }
+            }
+            records = switchToDeadLetterTopic();
+        }
+
+        assertThat(trainedUsers)
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.range(0, 200).boxed().toList());
+        assertThat(metrics.repeatedRecords.count()).isPositive();
     }
 
     @Test
-    @ExpectedToFail(value = "A batch needs all of its exclusions at once", withExceptions = AssertionError.class)
-    void successorWithALargerBatchAdvancesAtTheLimitOfExclusions() {
-        maxExclusionCount = 1;
-        producer.sendException = new KafkaException("refused");
-        assertThatThrownBy(() -> submitRecords(1, createRecord(0, "{}"))).hasRootCauseMessage("refused");
-        producer.sendException = null;
-        pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
+    void trainsAValidRecordThatReplacesARejectedOneAfterATruncation() {
+        storedSource.addRejectedRecords(RejectedRecords.createRejection(createRecord(0, "{}")));
+        restartPipeline();
 
-        assertThatNoException().isThrownBy(() -> submitRecords(2, createRecord(0, "{}"), createRecord(1, "{}")));
+        submitRecords(1, createRecord(0));
 
-        assertThat(clusterOffset).isEqualTo(2);
+        assertThat(trainedUsers).containsExactly(0L);
     }
 
     @Test
-    void trainsAValidRecordThatReplacesAnExcludedOneAfterATruncation() {
-        producer.sendException = new KafkaException("refused");
-        pipeline.addRecords(List.of(createRecord(0, "{}")), new OffsetAndMetadata(1, Optional.of(1), ""));
-        assertThatThrownBy(() -> submitRecords(1)).hasRootCauseMessage("refused");
-        producer.sendException = null;
-        pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
+    void successorWritesNoDeadLetterForARecordThatReplacesARejectedOne() {
+        storedSource.setOffset(1).addRejectedRecords(RejectedRecords.createRejection(createRecord(0, "{}")));
+        topicRecords.put(0L, createRecord(0));
+        restartPipeline();
 
-        pipeline.addRecords(List.of(createRecord(0)), new OffsetAndMetadata(1, Optional.of(2), ""));
-        submitRecords(1);
+        submitRecords(2, createRecord(1));
 
-        assertThat(metrics.getCounts().eventCount()).isEqualTo(1);
+        assertThat(producer.history()).isEmpty();
     }
 
     @Test
-    void exclusionDoesNotStoreTheEpochOfUnsavedRecords() {
-        pipeline.addRecords(List.of(createRecord(0, "{}")), new OffsetAndMetadata(1, Optional.of(7), ""));
+    void failsWhenRetentionHasDeletedAnUnreportedRecord() {
+        storedSource.setOffset(1).addRejectedRecords(RejectedRecords.createRejection(createRecord(0, "{}")));
+        restartPipeline();
 
-        submitRecords(1);
-
-        assertThat(exclusionRanges).hasSize(1).noneMatch(SourceRange::hasEpoch);
+        assertThatThrownBy(() -> submitRecords(2, createRecord(1)))
+                .hasMessageContainingAll("Kafka deleted offsets 0 to 0", "--skip-to");
     }
 
     @Test
     void writesNoDeadLetterForARecordThatASuccessorHasTrained() {
         topologies.add(TOPOLOGY.toBuilder().removeActionLabels("like").build());
-        clusterOffset = 1;
+        storedSource.setOffset(2);
 
         submitRecords(1, createRecord(0));
 
@@ -309,7 +377,7 @@ class PartitionPipelineTest {
     @Test
     void gapAfterRewindIsNoFailure() {
         submitRecords(1, createRecord(0));
-        clusterOffset = 0;
+        storedSource.setOffset(0);
         addFailure(ErrorCode.INVALID_ARGUMENT);
 
         submitRecords(2, createRecord(1));
@@ -329,12 +397,16 @@ class PartitionPipelineTest {
     }
 
     @Test
-    void sendsNoEventsUnlessTheInvalidRecordsAreWritten() {
+    void sendsNoLaterBatchUnlessTheInvalidRecordsAreWritten() {
         producer.sendException = new KafkaException("refused");
 
-        assertThatThrownBy(() -> submitRecords(2, createRecord(0), createRecord(1, "{}")))
+        assertThatThrownBy(() -> submitRecords(3, createRecord(0), createRecord(1, "{}"), createRecord(2)))
                 .hasRootCauseMessage("refused");
-        assertThat(sentBatches).isEmpty();
+        assertThat(sentBatches).containsExactly("0-2 [0]");
+        assertThat(pipeline.getSavedOffset()).isZero();
+        assertThat(storedSource.getRejectedRecordsList())
+                .map(RejectedRecord::getOffset)
+                .containsExactly(1L);
     }
 
     @Test
@@ -378,7 +450,7 @@ class PartitionPipelineTest {
 
         assertThatThrownBy(() -> submitInvalidRecords(500, 1000)).hasMessageContaining("Most records are invalid");
         assertThat(producer.history()).hasSize(RecordSink.MAX_INVALID_EXCESS - 1);
-        assertThat(clusterOffset).isEqualTo(500L + producer.history().size());
+        assertThat(storedSource.getOffset()).isEqualTo(500L + producer.history().size());
     }
 
     @Test
@@ -428,16 +500,16 @@ class PartitionPipelineTest {
 
     private PartitionPipeline createPipeline(long stopOffset, boolean skipsInvalidRecords, Executor executor) {
         var settings = new ConsumerSettings(
-                "", "events", "feed", "invalid", ImmutableMap.of(), null, null, skipsInvalidRecords, false);
+                "", topic, "feed", topic + ".invalid", ImmutableMap.of(), null, null, skipsInvalidRecords, false);
         var sink = new RecordSink(
                 (request, _) -> sendEvents(request),
                 this::fetchOffsets,
                 new DeadLetterWriter(producer, settings),
+                new RejectedRecordReader(settings, this::createConsumer, () -> TOPOLOGY)::readRecords,
                 settings,
                 metrics);
         return new PartitionPipeline(
-                "source",
-                new OffsetAndMetadata(0),
+                storedSource.build(),
                 stopOffset,
                 new BatchExecutor(
                         (range, records) -> {
@@ -454,6 +526,7 @@ class PartitionPipelineTest {
     @SafeVarargs
     @SuppressWarnings("varargs") // The array is only read.
     private void submitRecords(long nextOffset, ConsumerRecord<byte[], byte[]>... records) {
+        Stream.of(records).forEach(record -> topicRecords.put(record.offset(), record));
         pipeline.addRecords(List.of(records), new OffsetAndMetadata(nextOffset));
         pipeline.submitBatches(2);
         pipeline.collectResults();
@@ -473,53 +546,67 @@ class PartitionPipelineTest {
                 ErrorMessages.createInvalidArgument("events[0].action", "\"like\" is not one of [skip]")));
     }
 
+    private void restartPipeline() {
+        pipeline = createPipeline(Long.MAX_VALUE, true, Runnable::run);
+    }
+
+    /** Returns the written dead letters as the records of another source. */
+    private List<ConsumerRecord<byte[], byte[]>> switchToDeadLetterTopic() {
+        var records = new ArrayList<ConsumerRecord<byte[], byte[]>>();
+        for (ProducerRecord<byte[], byte[]> deadLetter : producer.history()) {
+            records.add(new ConsumerRecord<>(deadLetter.topic(), 0, records.size(), null, deadLetter.value()));
+            deadLetter.headers().forEach(records.getLast().headers()::add);
+        }
+        topic += ".invalid";
+        producer.clear();
+        topicRecords.clear();
+        storedSource.clearOffset().clearState();
+        return records;
+    }
+
+    private MockConsumer<byte[], byte[]> createConsumer() {
+        var consumer = new MockConsumer<byte[], byte[]>("none");
+        var partition = new TopicPartition(topic, 0);
+        consumer.updateBeginningOffsets(Map.of(partition, topicRecords.firstKey()));
+        consumer.updateEndOffsets(Map.of(partition, topicRecords.lastKey() + 1));
+        consumer.schedulePollTask(() -> topicRecords.values().forEach(consumer::addRecord));
+        return consumer;
+    }
+
     private ClusterOffsets fetchOffsets() {
-        return new ClusterOffsets(
-                SourceNames.indexSources(List.of(Source.newBuilder()
-                        .setName("source")
-                        .setOffset(clusterOffset)
-                        .build())),
-                /* isExhaustive= */ false);
+        return new ClusterOffsets(SourceNames.indexSources(List.of(storedSource.build())), /* isExhaustive= */ false);
     }
 
     private CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
         SourceRange range = request.getSource();
-        List<Exclusion> listed = Exclusion.zipLists(range.getExcludedOffsetsList(), range.getExcludedChecksumsList());
-        if (range.getStartOffset() == range.getEndOffset() && range.getExcludedOffsetsCount() > 0) {
-            if (Stream.concat(excludedOffsets.stream(), listed.stream())
-                            .distinct()
-                            .count()
-                    > maxExclusionCount) {
-                // A permanent error ends the retries, which have no limit.
-                ErrorCode code = ++refusedExclusionCount < 3 ? ErrorCode.OVERLOADED : ErrorCode.PERMISSION_DENIED;
-                return CompletableFuture.failedFuture(
-                        new TuvaluException(code, "refusedExclusionCount=" + refusedExclusionCount));
-            }
-            if (range.getStartOffset() == clusterOffset) {
-                excludedOffsets.addAll(listed);
-                exclusionRanges.add(range);
-            }
-            return createResponse(clusterOffset);
+        List<Long> users = request.getColumns(0).getIdsList();
+        if (range.getStartOffset() < range.getEndOffset()) {
+            sentBatches.add("%d-%d %s".formatted(range.getStartOffset(), range.getEndOffset(), users));
+        } else if (failsConfirmation) {
+            addFailure(ErrorCode.UNAUTHENTICATED);
         }
-        sentBatches.add("%d-%d %s"
-                .formatted(
-                        range.getStartOffset(),
-                        range.getEndOffset(),
-                        request.getColumns(0).getIdsList()));
         if (!responses.isEmpty()) {
             return responses.remove();
         }
-        if (!request.getActions().isEmpty() && !listed.containsAll(excludedOffsets)) {
+        if (range.getStartOffset() != storedSource.getOffset()) {
             return CompletableFuture.completedFuture(TokenResponse.newBuilder()
-                    .setFenced(true)
-                    .setExclusions(TokenResponse.Exclusions.newBuilder()
-                            .addAllOffsets(Exclusion.listOffsets(excludedOffsets))
-                            .addAllChecksums(Exclusion.listChecksums(excludedOffsets)))
+                    .setSourceOffset(storedSource.getOffset())
+                    .setDuplicate(true)
                     .build());
         }
-        excludedOffsets.clear();
-        clusterOffset = range.getEndOffset();
-        return createResponse(clusterOffset);
+        trainedUsers.addAll(users);
+        List<RejectedRecord> later = storedSource.getRejectedRecordsList().stream()
+                .filter(rejection -> rejection.getOffset() >= range.getEndOffset())
+                .toList();
+        storedSource
+                .setOffset(range.getEndOffset())
+                .clearRejectedRecords()
+                .addAllRejectedRecords(range.getRejectedRecordsList())
+                .addAllRejectedRecords(later);
+        if (range.hasState()) {
+            storedSource.setState(range.getState());
+        }
+        return createResponse(storedSource.getOffset());
     }
 
     private static DeletionSet createDeletions(Long... users) {

@@ -163,6 +163,7 @@ class PollLoopTest {
                         client::sendEvents,
                         () -> ClusterOffsets.fetchOffsets(client),
                         new DeadLetterWriter(new MockProducer<>(), SETTINGS),
+                        _ -> List.of(),
                         SETTINGS,
                         metrics),
                 task -> executor.execute(task));

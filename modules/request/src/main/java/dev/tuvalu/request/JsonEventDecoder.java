@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -28,7 +29,8 @@ public final class JsonEventDecoder {
     public JsonEventDecoder(Topology topology) {
         schema = Schema.fromTopology(topology);
         fieldNames = JsonEvents.listFieldNames(schema);
-        validator = new RequestValidator(schema, schema.actionLabels()::keySet);
+        validator =
+                new RequestValidator(schema, Optional.of(schema.actionLabels().keySet()));
     }
 
     public Result decodeEvents(List<byte[]> documents) {

@@ -82,7 +82,7 @@ final class JsonEvents {
         }
     }
 
-    /** A name is validated when it is first seen, which bounds the list of names by the schema. */
+    /** A name is validated when it is first seen. */
     private void readAction(JsonReader reader) throws IOException {
         action = reader.readString();
         if (action.equals(EventOutcomes.NO_ACTION) || !outcomes.hasActionName(action)) {

@@ -11,12 +11,15 @@ import dev.tuvalu.api.v1.LabelColumn;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 
-/** Checks the actions, labels and weights of a batch. Thread-safe. */
-record OutcomeValidator(List<String> objectives, Supplier<Set<String>> actionNames, Predicate<String> isRemovedAction) {
+/**
+ * Checks the actions, labels and weights of a batch. Thread-safe.
+ *
+ * @param actionNames absent if any name passes
+ */
+record OutcomeValidator(List<String> objectives, Optional<Set<String>> actionNames) {
     void validateOutcomes(SendEventsRequest request, int eventCount) {
         var hasLabel = new boolean[eventCount];
         var seenObjectives = new HashSet<String>();
@@ -41,8 +44,11 @@ record OutcomeValidator(List<String> objectives, Supplier<Set<String>> actionNam
     }
 
     void validateAction(String action, String fieldName) {
-        if (!actionNames.get().contains(action) && !isRemovedAction.test(action)) {
+        if (actionNames.isPresent() && !actionNames.get().contains(action)) {
             throw createInvalidArgument(fieldName, quoteValue(action) + " is not one of " + actionNames.get());
+        }
+        if (action.equals(EventOutcomes.NO_ACTION)) {
+            throw createInvalidArgument(fieldName, "is empty; expected the name of an action");
         }
     }
 

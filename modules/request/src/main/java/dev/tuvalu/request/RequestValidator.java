@@ -12,6 +12,7 @@ import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.ExportShardRequest;
+import dev.tuvalu.api.v1.RejectedRecord;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
@@ -21,27 +22,32 @@ import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /** Checks decoded requests of both protocols against the schema and the limits. Thread-safe. */
 public final class RequestValidator {
+    /** A sender of this former field of {@code SourceRange} relies on it, so it must not be ignored. */
+    private static final int EXCLUDED_OFFSETS_FIELD_NUMBER = 6;
+
     private final Schema schema;
     private final RequestLimits limits;
     private final ColumnValidator columnValidator;
     private final OutcomeValidator outcomeValidator;
 
-    public RequestValidator(Schema schema, Supplier<Set<String>> actionNames) {
-        this(schema, actionNames, _ -> false);
+    /**
+     * Checks nothing that can change while a cluster exists, because only a partition's leader can tell whether a batch is the
+     * retry of a saved one. So any name of an action passes.
+     */
+    public RequestValidator(Schema schema) {
+        this(schema, Optional.empty());
     }
 
-    /** A removed action passes, because only ingest can tell whether its batch is the retry of a saved one. */
-    public RequestValidator(Schema schema, Supplier<Set<String>> actionNames, Predicate<String> isRemovedAction) {
+    RequestValidator(Schema schema, Optional<Set<String>> actionNames) {
         this.schema = schema;
         limits = RequestLimits.fromSchema(schema);
         columnValidator = new ColumnValidator(schema);
-        outcomeValidator = new OutcomeValidator(schema.objectives(), actionNames, isRemovedAction);
+        outcomeValidator = new OutcomeValidator(schema.objectives(), actionNames);
     }
 
     public void validateEvents(SendEventsRequest request) {
@@ -77,6 +83,7 @@ public final class RequestValidator {
         for (Source source : request.getSourcesList()) {
             validateLength("sources.name", source.getName(), Limits.MAX_SOURCE_NAME_LENGTH);
             validateRange("sources.offset", source.getOffset(), Long.MAX_VALUE);
+            validateRange("sources.state", source.getState().size(), Limits.MAX_SOURCE_STATE_BYTES);
         }
         validateRange("expected_sources", request.getExpectedSourcesCount(), Limits.MAX_UPDATED_SOURCES);
         request.getExpectedSourcesList()
@@ -155,18 +162,20 @@ public final class RequestValidator {
     }
 
     private static void validateSource(SourceRange source, int eventCount) {
-        if (source.getExcludedOffsetsCount() > 0) {
-            validateCount("source.excluded_offsets", source.getExcludedOffsetsCount(), Limits.MAX_EVENTS);
-            source.getExcludedOffsetsList()
-                    .forEach(offset -> validateRange("source.excluded_offsets", offset, Long.MAX_VALUE));
-        }
-        if (source.getExcludedChecksumsCount() > 0
-                && source.getExcludedChecksumsCount() != source.getExcludedOffsetsCount()) {
+        if (source.getUnknownFields().hasField(EXCLUDED_OFFSETS_FIELD_NUMBER)) {
             throw createInvalidArgument(
-                    "source.excluded_checksums",
-                    "has %d elements; expected 0 or %d, one per excluded offset"
-                            .formatted(source.getExcludedChecksumsCount(), source.getExcludedOffsetsCount()));
+                    "source.excluded_offsets", "is no longer supported; use source.rejected_records");
         }
+        validateRange("source.rejected_records", source.getRejectedRecordsCount(), Limits.MAX_EVENTS);
+        for (RejectedRecord record : source.getRejectedRecordsList()) {
+            if (record.getOffset() < source.getStartOffset() || record.getOffset() >= source.getEndOffset()) {
+                throw createInvalidArgument(
+                        "source.rejected_records",
+                        "has the offset %s; expected one from start_offset and below end_offset"
+                                .formatted(Long.toUnsignedString(record.getOffset())));
+            }
+        }
+        validateRange("source.state", source.getState().size(), Limits.MAX_SOURCE_STATE_BYTES);
         validateLength("source.name", source.getName(), Limits.MAX_SOURCE_NAME_LENGTH);
         if (SourceNames.isReserved(source.getName())) {
             throw createInvalidArgument(

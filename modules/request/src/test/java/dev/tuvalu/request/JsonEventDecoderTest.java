@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.UnknownFieldSet;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.EventOutcomes;
+import dev.tuvalu.api.v1.RejectedRecord;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.core.data.Schema;
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonEventDecoderTest {
     private static final Schema SCHEMA = Schema.fromConfig(ConfigFactory.load(ConfigFactory.parseString("""
@@ -26,7 +29,7 @@ class JsonEventDecoderTest {
 
     private final JsonEventDecoder decoder =
             new JsonEventDecoder(SCHEMA.buildTopology().build());
-    private final RequestValidator validator = new RequestValidator(SCHEMA, SCHEMA.actionLabels()::keySet);
+    private final RequestValidator validator = new RequestValidator(SCHEMA);
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
@@ -97,17 +100,28 @@ class JsonEventDecoderTest {
         assertThatThrownBy(() -> validator.validateEvents(request)).hasMessageStartingWith(expectedField);
     }
 
-    @Test
-    void excludedChecksumsOfAnotherLengthAreRefused() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2, -1})
+    void rejectedRecordOutsideTheRangeIsRefused(long offset) {
         SendEventsRequest request = decodeEvents(SKIPPED).events().toBuilder()
                 .setSource(SourceRange.newBuilder()
                         .setName("a")
-                        .setEndOffset(1)
-                        .addAllExcludedOffsets(List.of(1L, 2L))
-                        .addExcludedChecksums(7))
+                        .setStartOffset(1)
+                        .setEndOffset(2)
+                        .addRejectedRecords(RejectedRecord.newBuilder().setOffset(offset)))
                 .build();
 
-        assertThatThrownBy(() -> validator.validateEvents(request)).hasMessageStartingWith("source.excluded_checksums");
+        assertThatThrownBy(() -> validator.validateEvents(request)).hasMessageStartingWith("source.rejected_records");
+    }
+
+    @Test
+    void excludedOffsetsOfAnOlderSenderAreRefused() {
+        var fields = UnknownFieldSet.newBuilder().mergeVarintField(6, 1).build();
+        SendEventsRequest request = decodeEvents(SKIPPED).events().toBuilder()
+                .setSource(SourceRange.newBuilder().setName("a").setEndOffset(1).setUnknownFields(fields))
+                .build();
+
+        assertThatThrownBy(() -> validator.validateEvents(request)).hasMessageStartingWith("source.excluded_offsets");
     }
 
     @Test

@@ -1,21 +1,16 @@
 package dev.tuvalu.controller.membership;
 
 import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeMultimap;
-import com.typesafe.config.ConfigUtil;
-import dev.tuvalu.api.Limits;
 import dev.tuvalu.core.proto.ClusterRecord;
-import dev.tuvalu.core.proto.ClusterRecordOrBuilder;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,7 +26,6 @@ import java.util.TreeSet;
  * values, and falls only once all members agree.
  */
 public final class SettingsAgreement {
-    private static final String ACTION_PREFIX = "actions.";
 
     private SettingsAgreement() {}
 
@@ -84,19 +78,6 @@ public final class SettingsAgreement {
             }
             addSetting(key, value, nodesByValue, record);
         }
-        var removedActions = new LinkedHashSet<>(previous.getRemovedActionsList());
-        removedActions.addAll(listActions(previous));
-        removedActions.removeAll(listActions(record));
-        record.addAllRemovedActions(
-                Iterables.skip(removedActions, Math.max(0, removedActions.size() - Limits.MAX_ACTION_NAMES)));
-    }
-
-    private static List<String> listActions(ClusterRecordOrBuilder record) {
-        return record.getSettingsMap().keySet().stream()
-                .filter(key -> key.startsWith(ACTION_PREFIX))
-                .map(key -> ConfigUtil.splitPath(key).getLast())
-                .sorted()
-                .toList();
     }
 
     private static void addSetting(

@@ -7,7 +7,6 @@ import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Saves events. Requests have been validated against the schema. */
@@ -26,14 +25,6 @@ public interface IngestService {
 
     /** Validates the operation itself. */
     CompletableFuture<TokenResponse> sendOperation(SendOperationRequest request);
-
-    /** Returns the actions in effect, which can change. Throws {@code UNAVAILABLE} until the node knows them. */
-    Set<String> getActionNames();
-
-    /** Returns whether a saved batch may have an action that is no longer in effect. {@link #sendEvents} accepts only its retries. */
-    default boolean isRemovedAction(String name) {
-        return false;
-    }
 
     /** Returns the longest time for which a request may have waited unread, so that a repetition is still detected. */
     default Duration getMaxPause() {

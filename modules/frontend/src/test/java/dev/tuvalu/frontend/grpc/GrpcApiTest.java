@@ -101,8 +101,8 @@ class GrpcApiTest {
                 "columns: feature \"category\" has 3 IDs; expected 2");
         var secondAction = BATCH.toBuilder().setActions(ByteString.copyFrom(new byte[] {0, 1}));
         assertInvalid(secondAction, "events[1].action: 1 is not an index");
-        assertInvalid(secondAction.addActionNames("yawn"), "events[1].action: \"yawn\" is not one of");
-        assertInvalid(BATCH.toBuilder().addActionNames("yawn"), "action_names[1]: \"yawn\"");
+        assertInvalid(secondAction.addActionNames(""), "events[1].action: is empty");
+        assertInvalid(BATCH.toBuilder().addActionNames(""), "action_names[1]: is empty");
         assertThat(fixture.node.requests).isEmpty();
     }
 

@@ -168,7 +168,7 @@ class HttpApiTest {
             events  | {'batch_id': 'b', 'events': [EVENT, {'user': 1}]}     | events[1].clip: the field is required
             events  | {'batch_id': 'b', 'events': [{'usr': 1}]}             | events[0].usr: unknown field
             events  | {'batch_id': 'b', 'events': [{'user': 1, 'user': 1}]} | events[0].user: the field is repeated
-            events  | {'events': [EVENT, {'action': 'yawn'}]}               | events[1].action: 'yawn' is not one of
+            events  | {'events': [EVENT, {'action': ''}]}                   | events[1].action: is empty
             events  | {'batch_id': 'b', 'events': [EVENT], 'previous_token': 'x'} | previous_token: 'x' is not a token
             events  | {'batch_id': 'b', 'events': [EVENT]} {}               | body: has data after
             events  | {'batch_id': 'b', 'events': [EVENT, {'user': 1        | events[1].user: invalid JSON at line 1

@@ -12,7 +12,7 @@ import java.util.List;
 /** Encodes and decodes the chunks of a fingerprint checkpoint, which {@code ingest.proto} specifies. */
 public final class FingerprintCheckpointCodec {
     private static final String FORMAT = "fingerprint checkpoint";
-    static final int FORMAT_VERSION = 5;
+    static final int FORMAT_VERSION = 6;
     private static final int CHUNK_BYTES = 256 << 10;
 
     private FingerprintCheckpointCodec() {}
@@ -21,6 +21,7 @@ public final class FingerprintCheckpointCodec {
         var header = PartitionHeader.newBuilder().setFormatVersion(FORMAT_VERSION);
         state.fingerprints().writeHeader(header);
         state.sources().writeHeader(header);
+        state.holds().writeHeader(header);
         state.deletions().writeHeader(header);
         state.backlog().writeHeader(header);
         return header.build();
@@ -41,10 +42,8 @@ public final class FingerprintCheckpointCodec {
     public static PartitionHeader decodeHeader(ByteString bytes) {
         PartitionHeader header = parseMessage(FORMAT, PartitionHeader.parser(), bytes);
         checkVersion(FORMAT, header.getFormatVersion(), 1, FORMAT_VERSION);
-        return header.getFormatVersion() == 1
-                ? header.toBuilder()
-                        .setLastRoutingHashSecond(FingerprintIndex.convertToSecond(header.getClockMillis()))
-                        .build()
+        return header.getFormatVersion() <= LegacyPartitionHeaders.LAST_FORMAT_VERSION
+                ? LegacyPartitionHeaders.convertHeader(header)
                 : header;
     }
 

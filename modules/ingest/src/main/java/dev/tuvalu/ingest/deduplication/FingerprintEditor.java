@@ -6,6 +6,7 @@ import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.core.proto.SourceUpdate;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
@@ -27,10 +28,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * Edits a copy of a partition's fingerprints and source offsets after a loss of entries, so that no retry is acknowledged
@@ -61,10 +60,11 @@ public final class FingerprintEditor {
     private final FingerprintSet intactBatches = new FingerprintSet();
     private final Map<Fingerprint, Outcome> lostBatches = new HashMap<>();
     private final SourceEditor sources = new SourceEditor();
-    private final Set<String> markerNames = new TreeSet<>();
+    private Optional<String> lostOffsetsMarker = Optional.empty();
     /** From this second on, a fingerprint without a known batch may belong to a lost entry. */
     private int firstUncertainSecond = Integer.MAX_VALUE;
 
+    private boolean hasLostFingerprints;
     private long lostFingerprintsOffset;
 
     /** {@code header} describes the chunks that follow. Without any chunk, the set is empty. */
@@ -94,15 +94,14 @@ public final class FingerprintEditor {
         var update = UpdateSourcesRequest.newBuilder()
                 .addAllRemovedNames(sources.listSources().getSourcesList().stream()
                         .map(Source::getName)
-                        .filter(name -> !SourceNames.isLostOffsetsMarker(name)
-                                && !name.equals(SourceNames.LOST_FINGERPRINTS_MARKER))
+                        .filter(name -> !SourceNames.isLostOffsetsMarker(name))
                         .toList())
                 .build();
         Fingerprint fingerprint = Fingerprint.computeForSourceUpdate("recover", update);
         StoredBatch batch = StoredBatch.newBuilder()
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
-                .setSourceUpdate(update)
+                .setSourceUpdate(SourceUpdate.newBuilder().addAllRemovedNames(update.getRemovedNamesList()))
                 .build();
         return update.getRemovedNamesCount() == 0 ? Optional.empty() : Optional.of(batch);
     }
@@ -121,11 +120,9 @@ public final class FingerprintEditor {
     }
 
     public void addBatch(StoredBatch batch, Outcome outcome) {
-        Fingerprint fingerprint = batch.hasFingerprintHigh()
-                ? BatchEncoder.getFingerprint(batch)
-                : new Fingerprint(batch.getRoutingHashHigh(), batch.getRoutingHashLow());
+        Fingerprint fingerprint = BatchEncoder.getFingerprint(batch);
         sources.addBatch(batch, outcome);
-        if (!SourceOffsets.hasSource(batch)) {
+        if (!batch.hasSource()) {
             if (outcome == Outcome.INTACT) {
                 intactBatches.add(fingerprint.high(), fingerprint.low(), ANY_SECOND);
             } else {
@@ -149,16 +146,16 @@ public final class FingerprintEditor {
 
     /**
      * Records that the chunks lack batches which some shard has trained. Every unlisted batch is then refused for a retry
-     * horizon, or until an entry at or above {@code logEndOffset} removes the marker.
+     * horizon, or until an entry at or above {@code logEndOffset} accepts the loss.
      */
     public void markFingerprintsLost(long logEndOffset) {
         lostFingerprintsOffset = logEndOffset;
-        markerNames.add(SourceNames.LOST_FINGERPRINTS_MARKER);
+        hasLostFingerprints = true;
     }
 
     /** Records that a source without an offset may have trained records, so that it does not start again by itself. */
     public void markOffsetsLost(Instant repairTime) {
-        markerNames.add(SourceNames.formatLostOffsetsMarker(repairTime));
+        lostOffsetsMarker = Optional.of(SourceNames.formatLostOffsetsMarker(repairTime));
     }
 
     /** Returns the sources that {@link #encodeCheckpoint} omits, because their last records may be lost. */
@@ -185,10 +182,7 @@ public final class FingerprintEditor {
                 .setFormatVersion(FingerprintCheckpointCodec.FORMAT_VERSION)
                 .setClockMillis(FingerprintIndex.getEndMillis(uncertainSecond))
                 .setLastRoutingHashSecond(header.getLastRoutingHashSecond())
-                .setLostFingerprintsSecond(
-                        markerNames.contains(SourceNames.LOST_FINGERPRINTS_MARKER)
-                                ? uncertainSecond
-                                : header.getLostFingerprintsSecond())
+                .setLostFingerprintsSecond(hasLostFingerprints ? uncertainSecond : header.getLostFingerprintsSecond())
                 .setLostFingerprintsOffset(Math.max(lostFingerprintsOffset, position.getLostFingerprintsOffset()))
                 .clearSourceOffsets()
                 .clearExhaustiveSources()
@@ -201,13 +195,13 @@ public final class FingerprintEditor {
         if (counts.containsKey(uncertainSecond)) {
             edited.addUncertainSeconds(uncertainSecond);
         }
-        for (String name : markerNames) {
+        lostOffsetsMarker.ifPresent(name -> {
             Fingerprint marker = SourceNames.getFingerprint(name);
             edited.addSourceOffsetsBuilder()
                     .setName(name)
                     .setFingerprintHigh(marker.high())
                     .setFingerprintLow(marker.low());
-        }
+        });
         chunks.addFirst(edited.build().toByteString());
         return chunks;
     }

@@ -1,8 +1,8 @@
 package dev.tuvalu.ingest.deduplication;
 
-import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.ingest.proto.PartitionHeader.SecondCount;
 import java.time.Duration;
@@ -67,10 +67,12 @@ public final class FingerprintIndex {
         return size;
     }
 
-    public boolean contains(StoredBatch batch) {
-        return set.contains(batch.getFingerprintHigh(), batch.getFingerprintLow())
+    public boolean contains(AppendBatchRequest request) {
+        return set.contains(
+                        request.getBatch().getFingerprintHigh(),
+                        request.getBatch().getFingerprintLow())
                 || (!set.isExpired(lastRoutingHashSecond)
-                        && set.contains(batch.getRoutingHashHigh(), batch.getRoutingHashLow()));
+                        && set.contains(request.getRoutingHashHigh(), request.getRoutingHashLow()));
     }
 
     /** Returns whether the batch was committed, but a loss of entries may have kept it from some shard. */
@@ -95,14 +97,11 @@ public final class FingerprintIndex {
             return;
         }
         for (StoredBatch batch : batches) {
-            if (hasLostFingerprints()
-                    && batch.getSourceUpdate().getRemovedNamesList().contains(SourceNames.LOST_FINGERPRINTS_MARKER)) {
+            if (batch.hasFingerprintLossAcceptance()) {
                 lostFingerprintsSecond = 0;
             }
-            if (batch.hasFingerprintHigh()) {
-                set.add(batch.getFingerprintHigh(), batch.getFingerprintLow(), second);
-            } else {
-                set.add(batch.getRoutingHashHigh(), batch.getRoutingHashLow(), second);
+            set.add(batch.getFingerprintHigh(), batch.getFingerprintLow(), second);
+            if (batch.getHasRoutingHashAsFingerprint()) {
                 lastRoutingHashSecond = second;
             }
         }

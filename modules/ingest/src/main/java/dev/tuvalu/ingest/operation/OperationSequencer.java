@@ -7,14 +7,17 @@ import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
-import dev.tuvalu.core.proto.AnnouncedDeletion;
+import dev.tuvalu.core.proto.DeletionAnnouncement;
 import dev.tuvalu.core.proto.GetBarrierResponse;
-import dev.tuvalu.core.proto.SourceFence;
+import dev.tuvalu.core.proto.LoggedOperation;
+import dev.tuvalu.core.proto.OrderingMarker;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.RequestDeadlines;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
+import dev.tuvalu.ingest.proto.SourceFence;
 import dev.tuvalu.ingest.source.SourceFences;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -48,14 +51,17 @@ public final class OperationSequencer {
     private static final int MAX_ACTIVE_DELETIONS = 4;
 
     private record QueuedDeletion(
-            StoredBatch announcement, StoredBatch batch, long queuedNanos, CompletableFuture<Token> result) {}
+            AppendBatchRequest announcement,
+            AppendBatchRequest batch,
+            long queuedNanos,
+            CompletableFuture<Token> result) {}
 
     private final EventLoop loop;
     private final BarrierRounds barriers;
     private final int partitionCount;
     private final Duration queueTimeout;
     private final RequestDeadlines deadlines;
-    private final Function<StoredBatch, CompletableFuture<Long>> appendBatch;
+    private final Function<AppendBatchRequest, CompletableFuture<Long>> appendBatch;
     private final Deque<QueuedDeletion> queuedDeletions = new ArrayDeque<>();
     private int activeDeletionCount;
 
@@ -66,7 +72,7 @@ public final class OperationSequencer {
             int partitionCount,
             Duration queueTimeout,
             RequestDeadlines deadlines,
-            Function<StoredBatch, CompletableFuture<Long>> appendBatch) {
+            Function<AppendBatchRequest, CompletableFuture<Long>> appendBatch) {
         this.loop = loop;
         this.barriers = barriers;
         this.partitionCount = partitionCount;
@@ -77,9 +83,9 @@ public final class OperationSequencer {
 
     /** Thread-safe. */
     public CompletableFuture<Token> sendOperation(String batchId, RowOperation operation) {
-        StoredBatch batch = encodeOperation(batchId, operation);
+        AppendBatchRequest batch = encodeOperation(batchId, operation);
         if (beginsRestore(operation) || operation.hasCarriedDeletions()) {
-            StoredBatch fence = addFence(batch, RowKeys.getDefaultInstance());
+            AppendBatchRequest fence = addFence(batch, RowKeys.getDefaultInstance());
             return LoopFutures.callOnLoop(loop, () -> appendWithMarkers(fence), Function.identity());
         }
         return LoopFutures.callOnLoop(loop, () -> appendAfterBarrier(batch), Function.identity());
@@ -87,20 +93,21 @@ public final class OperationSequencer {
 
     /** Thread-safe. */
     public CompletableFuture<Token> sendDeletion(String batchId, RowOperation operation) {
-        StoredBatch batch = encodeOperation(batchId, operation);
+        AppendBatchRequest batch = encodeOperation(batchId, operation);
         RowKeys keys = operation.getDeletedKeys();
-        StoredBatch announcement = addFence(
+        AppendBatchRequest.Builder unfenced =
                 encodeOperation(
                                 batchId,
                                 RowOperation.newBuilder().setAnnouncedKeys(keys).build())
                         .toBuilder()
                         .setRoutingHashHigh(batch.getRoutingHashHigh())
-                        .setDeadlineNanos(batch.getDeadlineNanos())
-                        .setAnnouncedDeletion(AnnouncedDeletion.newBuilder()
-                                .setFingerprintHigh(batch.getFingerprintHigh())
-                                .setFingerprintLow(batch.getFingerprintLow()))
-                        .build(),
-                keys);
+                        .setDeadlineNanos(batch.getDeadlineNanos());
+        var record = DeletionAnnouncement.newBuilder()
+                .setDeletionHigh(batch.getBatch().getFingerprintHigh())
+                .setDeletionLow(batch.getBatch().getFingerprintLow())
+                .setRowOperation(unfenced.getBatch().getOperation().getRowOperation());
+        unfenced.getBatchBuilder().setAnnouncement(record);
+        AppendBatchRequest announcement = addFence(unfenced.build(), keys);
         var result = new CompletableFuture<Token>();
         loop.execute(() -> {
             queuedDeletions.add(new QueuedDeletion(announcement, batch, loop.getNanos(), result));
@@ -111,9 +118,13 @@ public final class OperationSequencer {
 
     /** Adds the missing markers of a logged announcement, which {@code token} covers, and returns the barrier for its deletion. Thread-safe. */
     public CompletableFuture<List<Long>> resumeDeletion(StoredBatch announcement, Token token, int partition) {
-        StoredBatch fence = addFence(
-                announcement.toBuilder().setRoutingHashHigh(partition).build(),
-                EventEntryCodec.decodeOperation(announcement.getOperation()).getAnnouncedKeys());
+        AppendBatchRequest fence = addFence(
+                AppendBatchRequest.newBuilder()
+                        .setBatch(announcement)
+                        .setRoutingHashHigh(partition)
+                        .build(),
+                EventEntryCodec.decodeOperation(announcement.getAnnouncement().getRowOperation())
+                        .getAnnouncedKeys());
         return appendMarkers(fence, token)
                 .thenComposeAsync(_ -> barriers.requestBarrier(), loop)
                 .thenApply(GetBarrierResponse::getOffsetsList);
@@ -144,38 +155,44 @@ public final class OperationSequencer {
         startDeletions();
     }
 
-    private CompletableFuture<Token> appendDeletion(StoredBatch announcement, StoredBatch deletion) {
+    private CompletableFuture<Token> appendDeletion(AppendBatchRequest announcement, AppendBatchRequest deletion) {
         return appendOperation(announcement)
                 .thenCompose(token -> reportPartialFailure(appendMarkers(announcement, token)
                         .thenComposeAsync(_ -> appendAfterBarrier(deletion), loop)
                         .thenCompose(deletionToken -> appendMarkers(deletion, deletionToken))));
     }
 
-    private CompletableFuture<Token> appendWithMarkers(StoredBatch batch) {
+    private CompletableFuture<Token> appendWithMarkers(AppendBatchRequest batch) {
         return appendAfterBarrier(batch).thenCompose(token -> reportPartialFailure(appendMarkers(batch, token)));
     }
 
-    private CompletableFuture<Token> appendAfterBarrier(StoredBatch batch) {
+    private CompletableFuture<Token> appendAfterBarrier(AppendBatchRequest batch) {
         return barriers.requestBarrier()
                 .thenApply(GetBarrierResponse::getOffsetsList)
-                .thenCompose(offsets -> appendOperation(
-                        batch.toBuilder().addAllAfterOffsets(offsets).build()));
+                .thenCompose(offsets -> {
+                    AppendBatchRequest.Builder ordered = batch.toBuilder();
+                    ordered.getBatchBuilder().getOperationBuilder().addAllAfterOffsets(offsets);
+                    return appendOperation(ordered.build());
+                });
     }
 
-    private CompletableFuture<Token> appendOperation(StoredBatch batch) {
+    private CompletableFuture<Token> appendOperation(AppendBatchRequest batch) {
         return appendBatch.apply(batch).thenApply(offset -> Token.of((int) batch.getRoutingHashHigh(), offset));
     }
 
     /** The markers have the fence of {@code batch}, if it has one. */
-    private CompletableFuture<Token> appendMarkers(StoredBatch batch, Token token) {
-        StoredBatch.Builder marker =
-                batch.toBuilder().clearOperation().clearAfterOffsets().clearAnnouncedDeletion();
-        IntStream.range(0, partitionCount).forEach(partition -> marker.addAfterOffsets(token.getOffset(partition)));
+    private CompletableFuture<Token> appendMarkers(AppendBatchRequest batch, Token token) {
+        var record = OrderingMarker.newBuilder();
+        IntStream.range(0, partitionCount).forEach(partition -> record.addAfterOffsets(token.getOffset(partition)));
+        AppendBatchRequest.Builder marker = batch.toBuilder();
+        marker.getBatchBuilder().setOrderingMarker(record);
         var appends = new ArrayList<CompletableFuture<Long>>();
         for (int partition = 0; partition < partitionCount; partition++) {
             if (partition != batch.getRoutingHashHigh()) {
                 // Each marker has a fingerprint of its own, so a retry adds exactly the missing ones.
-                marker.setRoutingHashHigh(partition).setFingerprintHigh(batch.getFingerprintHigh() + 1 + partition);
+                marker.setRoutingHashHigh(partition)
+                        .getBatchBuilder()
+                        .setFingerprintHigh(batch.getBatch().getFingerprintHigh() + 1 + partition);
                 appends.add(appendBatch.apply(marker.build()));
             }
         }
@@ -197,7 +214,7 @@ public final class OperationSequencer {
         });
     }
 
-    private StoredBatch addFence(StoredBatch batch, RowKeys keys) {
+    private AppendBatchRequest addFence(AppendBatchRequest batch, RowKeys keys) {
         List<Long> ids =
                 keys.getIdsCount() > SourceFences.computeMaxFenceIds(partitionCount) ? List.of() : keys.getIdsList();
         List<Integer> tables = IntStream.range(0, ids.size())
@@ -205,7 +222,7 @@ public final class OperationSequencer {
                 .distinct()
                 .toList();
         return batch.toBuilder()
-                .setSourceFence(SourceFence.newBuilder().addAllIds(ids).addAllTables(tables))
+                .setFence(SourceFence.newBuilder().addAllIds(ids).addAllTables(tables))
                 .build();
     }
 
@@ -214,7 +231,7 @@ public final class OperationSequencer {
     }
 
     /** The routing hash is the number of the partition, which the fingerprint selects. The beginnings of restores share one, which orders them. */
-    private StoredBatch encodeOperation(String batchId, RowOperation operation) {
+    private AppendBatchRequest encodeOperation(String batchId, RowOperation operation) {
         ByteString bytes = operation.toByteString();
         Fingerprint fingerprint = Fingerprint.computeForOperation(batchId, bytes);
         if (operation.hasDeletedKeys() || operation.hasAnnouncedKeys()) {
@@ -224,12 +241,13 @@ public final class OperationSequencer {
                     .build()
                     .toByteString();
         }
-        return deadlines.addDeadline(StoredBatch.newBuilder()
+        return deadlines.addDeadline(AppendBatchRequest.newBuilder()
                 .setRoutingHashHigh(
                         beginsRestore(operation) ? 0 : Long.remainderUnsigned(fingerprint.high(), partitionCount))
-                .setFingerprintHigh(fingerprint.high())
-                .setFingerprintLow(fingerprint.low())
-                .setOperation(bytes)
+                .setBatch(StoredBatch.newBuilder()
+                        .setFingerprintHigh(fingerprint.high())
+                        .setFingerprintLow(fingerprint.low())
+                        .setOperation(LoggedOperation.newBuilder().setRowOperation(bytes)))
                 .build());
     }
 }

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.core.proto.LoggedOperation;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.deduplication.FingerprintCheckpointCodec;
@@ -12,6 +14,7 @@ import dev.tuvalu.ingest.proto.EntrySummary;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.ingest.proto.ReadStateRequest;
 import dev.tuvalu.ingest.proto.ReadStateResponse;
+import dev.tuvalu.ingest.source.CommittedHolds;
 import dev.tuvalu.ingest.source.SourceOffsets;
 import dev.tuvalu.log.EntryWindow;
 import dev.tuvalu.log.Log;
@@ -22,11 +25,12 @@ import java.util.List;
  *
  * @param window the latest entries; empty on a standby
  * @param summaries the latest entries as standbys receive them
- * @param lostFingerprintsOffset the first offset at which an entry can remove {@link SourceNames#LOST_FINGERPRINTS_MARKER}
+ * @param lostFingerprintsOffset the first offset at which an entry can accept the loss of fingerprints
  */
 public record CommittedState(
         FingerprintIndex fingerprints,
         SourceOffsets sources,
+        CommittedHolds holds,
         PendingDeletions deletions,
         Backlog backlog,
         EntryWindow<ByteString> window,
@@ -50,6 +54,7 @@ public record CommittedState(
         return new CommittedState(
                 new FingerprintIndex(context.loop(), context.deadlines()::getFingerprintRetention, header),
                 new SourceOffsets(header),
+                new CommittedHolds(header),
                 new PendingDeletions(header),
                 backlog,
                 window,
@@ -70,22 +75,24 @@ public record CommittedState(
                         .mapToLong(StoredBatch::getSerializedSize)
                         .sum())
                 .build();
-        // The replay from a repair's checkpoint can include the removal of an earlier repair's marker.
+        // The replay from a repair's checkpoint can include the acceptance of an earlier repair's loss.
         applySummary(
                 summary,
                 getEndOffset() < lostFingerprintsOffset
                         ? batches.stream()
-                                .map(CommittedState::omitMarkerRemoval)
+                                .map(batch -> batch.toBuilder()
+                                        .clearFingerprintLossAcceptance()
+                                        .build())
                                 .toList()
                         : batches);
     }
 
     void applySummary(EntrySummary summary, List<StoredBatch> batches) {
         summaries.add(summary);
-        fingerprints.addBatches(batches.stream()
-                .filter(batch -> !SourceOffsets.hasSource(batch))
-                .toList());
+        fingerprints.addBatches(
+                batches.stream().filter(batch -> !batch.hasSource()).toList());
         sources.addBatches(batches);
+        holds.addBatches(batches);
         deletions.addBatches(batches);
         backlog.addEntry(summary.getSizeBytes());
     }
@@ -120,23 +127,20 @@ public record CommittedState(
                 .build();
     }
 
-    private static StoredBatch omitMarkerRemoval(StoredBatch batch) {
-        List<String> removedNames = batch.getSourceUpdate().getRemovedNamesList();
-        if (!removedNames.contains(SourceNames.LOST_FINGERPRINTS_MARKER)) {
-            return batch;
+    /** Includes the pseudo-source by whose removal an operator accepts a loss of fingerprints. */
+    SourceList listSources() {
+        SourceList.Builder list = sources.listSources().toBuilder();
+        if (fingerprints.hasLostFingerprints()) {
+            list.addSourcesBuilder().setName(SourceNames.LOST_FINGERPRINTS_MARKER);
         }
-        StoredBatch.Builder edited = batch.toBuilder();
-        edited.getSourceUpdateBuilder()
-                .clearRemovedNames()
-                .addAllRemovedNames(removedNames.stream()
-                        .filter(name -> !name.equals(SourceNames.LOST_FINGERPRINTS_MARKER))
-                        .toList());
-        return edited.build();
+        return list.build();
     }
 
     private static StoredBatch removePayload(StoredBatch batch) {
-        if (batch.hasAnnouncedDeletion()) {
-            return batch;
+        if (batch.hasOperation()) {
+            return batch.toBuilder()
+                    .setOperation(LoggedOperation.getDefaultInstance())
+                    .build();
         }
         return batch.toBuilder()
                 .clearIds()
@@ -144,7 +148,6 @@ public record CommittedState(
                 .clearLabels()
                 .clearOmittedLabels()
                 .clearWeights()
-                .clearOperation()
                 .build();
     }
 }

@@ -2,8 +2,10 @@ package dev.tuvalu.ingest.partition;
 
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.core.proto.LoggedOperation;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.Scope;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,14 +22,14 @@ final class DeletionCompleter {
     private final PartitionContext context;
     private final Scope scope;
     private final CommittedState state;
-    private final Function<StoredBatch, CompletableFuture<?>> appendBatch;
+    private final Function<AppendBatchRequest, CompletableFuture<?>> appendBatch;
     private boolean isRunning;
 
     DeletionCompleter(
             PartitionContext context,
             Scope scope,
             CommittedState state,
-            Function<StoredBatch, CompletableFuture<?>> appendBatch) {
+            Function<AppendBatchRequest, CompletableFuture<?>> appendBatch) {
         this.context = context;
         this.scope = scope;
         this.state = state;
@@ -66,9 +68,13 @@ final class DeletionCompleter {
         StoredBatch batch = StoredBatch.newBuilder()
                 .setFingerprintHigh(deletion.high())
                 .setFingerprintLow(deletion.low())
-                .addAllAfterOffsets(barrier)
+                .setOperation(LoggedOperation.newBuilder().addAllAfterOffsets(barrier))
                 .build();
-        scope.onComplete(appendBatch.apply(batch), _ -> finishAttempt(), _ -> isRunning = false);
+        scope.onComplete(
+                appendBatch.apply(
+                        AppendBatchRequest.newBuilder().setBatch(batch).build()),
+                _ -> finishAttempt(),
+                _ -> isRunning = false);
     }
 
     private void finishAttempt() {

@@ -7,13 +7,13 @@ import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.EventMessage;
 import dev.tuvalu.core.proto.EventRequest;
-import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.proto.WriterState;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.StreamListener;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import dev.tuvalu.ingest.proto.ReadStateRequest;
 import dev.tuvalu.ingest.proto.ReadStateResponse;
@@ -148,8 +148,8 @@ public final class Partition {
                 .orElseGet(() -> CompletableFuture.failedFuture(createNotLeaderError()));
     }
 
-    public CompletableFuture<AppendBatchResponse> appendBatch(StoredBatch batch) {
-        return callLeader(currentLeader -> RepairGuard.appendBatch(currentLeader, repairTimestamp, batch));
+    public CompletableFuture<AppendBatchResponse> appendBatch(AppendBatchRequest request) {
+        return callLeader(currentLeader -> RepairGuard.appendBatch(currentLeader, repairTimestamp, request));
     }
 
     public CompletableFuture<Long> readHead(boolean isUrgent) {
@@ -160,7 +160,7 @@ public final class Partition {
     public CompletableFuture<SourceList> listSources() {
         return callLeader(currentLeader -> currentLeader
                 .readHead(true)
-                .thenApply(_ -> currentLeader.getState().sources().listSources())
+                .thenApply(_ -> currentLeader.getState().listSources())
                 .thenApply(list -> repairTimestamp == 0
                         ? list
                         : list.toBuilder().clearExhaustive().build()));

@@ -3,36 +3,24 @@ package dev.tuvalu.ingest.partition;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
-import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.ErrorMessages;
-import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Source;
-import dev.tuvalu.api.v1.UpdateSourcesRequest;
-import dev.tuvalu.core.data.Exclusion;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.BatchEncoder;
-import dev.tuvalu.ingest.IngestSettings;
 import dev.tuvalu.ingest.deduplication.FingerprintCheckpointer;
-import dev.tuvalu.ingest.partition.IngestMetrics.Refusal;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
-import dev.tuvalu.ingest.source.ExcludedOffsets;
 import dev.tuvalu.ingest.source.SourceFences;
 import dev.tuvalu.ingest.source.SourceHolds;
-import dev.tuvalu.ingest.source.SourceOffsets;
-import dev.tuvalu.ingest.source.SourceRequests;
 import dev.tuvalu.log.LogWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +31,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariants:
  *
  * <ul>
- *   <li>A batch is appended only if it is neither committed within the retry horizon nor waiting for its commit.
- *   <li>A batch is accepted only before its {@code RequestDeadlines deadline}.
- *   <li>A batch of a source is appended only if it starts at that source's committed offset, which no pending batch changes.
- *   <li>An update of sources is appended only if its expected offsets are the committed ones, which no pending batch changes.
- *   <li>A batch with events is appended only if it lists the {@link ExcludedOffsets} of its range.
- *   <li>No batch of a source is appended during a {@link SourceHolds hold}.
- *   <li>A batch with an observed offset is appended only if that offset covers every fence that applies to it.
+ *   <li>A batch is appended only if it passes the {@link DuplicateDetector}, its {@link RequestDeadlines deadline}, the {@link
+ *       SourceFences}, the {@link SourceHolds} and the {@link PartitionBudgets}, in that order.
+ *   <li>A source's offset is compared only while no pending batch changes it.
  *   <li>A batch and its duplicates are acknowledged only after its commit.
  *   <li>A head, the absence of a batch, or the offsets in a refusal, are returned only after the commit of an append that began after the request.
  *   <li>Events are truncated only below both the trained offset and the checkpoint's offset.
@@ -68,14 +52,15 @@ public final class PartitionLeader {
     private static final AppendBatchResponse FENCED_RESPONSE =
             AppendBatchResponse.newBuilder().setFenced(true).build();
 
-    private record UncommittedBatch(CompletableFuture<AppendBatchResponse> response, long acceptedAtNanos) {}
-
     private final PartitionContext context;
     /** Cancelled by the partition before it calls {@link #stop}. */
     private final Scope scope;
 
     private final LogWriter writer;
     private final CommittedState state;
+    private final UncommittedBatches uncommitted = new UncommittedBatches();
+    private final DuplicateDetector duplicates;
+    private final PartitionBudgets budgets;
     private final SourceFences fences;
     private final SourceHolds holds;
     private final FingerprintCheckpointer checkpointer;
@@ -83,14 +68,11 @@ public final class PartitionLeader {
     private final EventServer eventServer;
     private final Runnable onCommit;
     private final Consumer<Throwable> onFailure;
-    private final Map<Fingerprint, UncommittedBatch> uncommittedBatches = new LinkedHashMap<>();
+
     private final ArrayDeque<StoredBatch> queuedBatches = new ArrayDeque<>();
     /** The result of the head requests that wait for the next append to begin. */
     private @Nullable CompletableFuture<Long> requestedHead;
 
-    private CompletableFuture<?> latestSourceUpdate = CompletableFuture.completedFuture(null);
-    private long uncommittedBytes;
-    private long uncommittedExcludedOffsetCount;
     private int appendsInFlight;
     private long lastAppendNanos;
     /** The start of the latest committed append, or of this leadership. */
@@ -111,7 +93,9 @@ public final class PartitionLeader {
         this.writer = recovered.writer();
         this.state = recovered.state();
         this.fences = new SourceFences(state.getEndOffset(), context.schema());
-        this.holds = new SourceHolds(state.sources().listSources(), scope.getNanos());
+        this.holds = new SourceHolds(context.partition(), state.holds(), scope.getNanos());
+        this.duplicates = new DuplicateDetector(state, uncommitted);
+        this.budgets = new PartitionBudgets(context, state, uncommitted);
         this.checkpointer = new FingerprintCheckpointer(context, scope, state, recovered.checkpointOffset());
         this.deletionCompleter = new DeletionCompleter(context, scope, state, this::appendBatch);
         this.eventServer = eventServer;
@@ -127,93 +111,35 @@ public final class PartitionLeader {
     }
 
     /** Returns an exclusive offset that covers the batch, or its original, once that is committed. */
-    CompletableFuture<AppendBatchResponse> appendBatch(StoredBatch batch) {
-        Fingerprint fingerprint = BatchEncoder.getFingerprint(batch);
-        UncommittedBatch original = uncommittedBatches.get(fingerprint);
-        CompletableFuture<?> offsetChange = getOffsetChange(fingerprint);
-        if (SourceOffsets.hasSource(batch) && !offsetChange.isDone()) {
-            // The offset after that commit decides about this batch.
-            return offsetChange.thenCompose(_ -> appendBatch(batch));
+    CompletableFuture<AppendBatchResponse> appendBatch(AppendBatchRequest request) {
+        StoredBatch batch = request.getBatch();
+        CompletableFuture<?> offsetChange = findOffsetChange(request);
+        if (offsetChange != null) {
+            return offsetChange.thenCompose(_ -> appendBatch(request));
         }
-        long sourceOffset = state.sources().getOffset(fingerprint);
-        if (original != null || batch.getSourceStartOffset() != sourceOffset || isLogged(batch)) {
-            context.metrics().recordDuplicate();
-            CompletableFuture<AppendBatchResponse> committed = original != null
-                    ? original.response()
-                    : CompletableFuture.completedFuture(createResponse(state.getEndOffset(), sourceOffset));
-            // A deposed leader's source offsets are invalid at once, and its fingerprints after a repair.
-            boolean mayHaveMissedRepair = scope.getNanos() - provedAtNanos > MIN_REPAIR_DURATION.toNanos();
-            CompletableFuture<?> confirmed =
-                    SourceOffsets.hasSource(batch) || mayHaveMissedRepair ? readHead(/* isUrgent= */ true) : committed;
-            return committed.thenCombine(
-                    confirmed,
-                    (response, _) -> response.toBuilder().setDuplicate(true).build());
+        CompletableFuture<AppendBatchResponse> original = duplicates.findOriginal(request);
+        if (original != null) {
+            return acknowledgeDuplicate(batch, original);
         }
-        if (context.deadlines().isExpired(batch)) {
+        if (context.deadlines().isExpired(request)) {
             return CompletableFuture.completedFuture(EXPIRED_RESPONSE);
         }
         // No barrier of this cluster exceeds the log's end, so such an offset says nothing about this log's fences.
-        if (batch.getObservedOffset() > state.getEndOffset()) {
+        if (request.getInvalid() || request.getObservedOffset() > state.getEndOffset()) {
             return confirmLeadership(CompletableFuture.completedFuture(FENCED_RESPONSE));
         }
-        if (fences.isFenced(batch)) {
+        if (fences.isFenced(request)) {
             return CompletableFuture.completedFuture(FENCED_RESPONSE);
         }
-        List<Exclusion> unlistedOffsets = state.sources().getExcludedOffsets().findUnlistedOffsets(fingerprint, batch);
-        if (!unlistedOffsets.isEmpty()) {
-            return confirmLeadership(CompletableFuture.completedFuture(FENCED_RESPONSE.toBuilder()
-                    .addAllExcludedOffsets(Exclusion.listOffsets(unlistedOffsets))
-                    .addAllExcludedChecksums(Exclusion.listChecksums(unlistedOffsets))
-                    .build()));
-        }
-        List<Source> expectedSources = batch.getSourceUpdate().getExpectedSourcesList();
-        for (Source source : expectedSources) {
-            CompletableFuture<?> change = getOffsetChange(SourceNames.getFingerprint(source.getName()));
-            if (!change.isDone()) {
-                return change.thenCompose(_ -> appendBatch(batch));
-            }
-        }
-        TuvaluException mismatch = state.sources().checkOffsets(expectedSources);
+        TuvaluException mismatch = state.sources().checkOffsets(request.getExpectedSourcesList());
         if (mismatch != null) {
             return confirmLeadership(CompletableFuture.failedFuture(mismatch));
         }
-        TuvaluException refusal = checkBudgets(batch);
-        if (refusal != null) {
-            return CompletableFuture.failedFuture(refusal);
+        TuvaluException refusal = holds.checkBatch(batch);
+        if (refusal == null) {
+            refusal = budgets.admitBatch(batch);
         }
-        StoredBatch.Builder builder = batch.toBuilder()
-                .clearRoutingHashHigh()
-                .clearRoutingHashLow()
-                .clearObservedOffset()
-                .clearSourceFence()
-                .clearDeadlineNanos();
-        if (batch.hasSourceUpdate()) {
-            builder.getSourceUpdateBuilder().clearExpectedSources();
-        }
-        if (batch.getSourceExcludedOffsetsCount() > 0) {
-            List<Exclusion> exclusions = ExcludedOffsets.selectLoggedOffsets(batch);
-            builder.clearSourceExcludedOffsets()
-                    .clearSourceExcludedChecksums()
-                    .addAllSourceExcludedOffsets(Exclusion.listOffsets(exclusions))
-                    .addAllSourceExcludedChecksums(Exclusion.listChecksums(exclusions));
-        }
-        state.deletions().applyAnnouncement(fingerprint, builder);
-        StoredBatch logged = builder.build();
-        var response = new CompletableFuture<AppendBatchResponse>();
-        uncommittedBatches.put(fingerprint, new UncommittedBatch(response, scope.getNanos()));
-        if (batch.hasSourceUpdate()) {
-            latestSourceUpdate = response;
-            holds.applyUpdate(batch.getSourceUpdate(), scope.getNanos());
-        }
-        if (batch.hasSourceFence()) {
-            fences.addFence(
-                    batch.getSourceFence(), response.thenApply(AppendBatchResponse::getOffset), scope.getNanos());
-        }
-        uncommittedBytes += logged.getSerializedSize();
-        uncommittedExcludedOffsetCount += logged.getSourceExcludedOffsetsCount();
-        queuedBatches.add(logged);
-        scheduleFlush();
-        return response;
+        return refusal == null ? queueBatch(request) : CompletableFuture.failedFuture(refusal);
     }
 
     /** Returns an offset above every entry that any leader acknowledged before this call. Unless {@code isUrgent}, it waits for an append that happens anyway. */
@@ -231,7 +157,7 @@ public final class PartitionLeader {
     /** Fails every pending request with {@code cause}. The outcome of each pending batch is unknown. */
     void stop(TuvaluException cause) {
         writer.close();
-        uncommittedBatches.values().forEach(batch -> batch.response().completeExceptionally(cause));
+        uncommitted.failBatches(cause);
         if (requestedHead != null) {
             requestedHead.completeExceptionally(cause);
         }
@@ -242,101 +168,52 @@ public final class PartitionLeader {
         return readHead(/* isUrgent= */ true).thenCompose(_ -> result);
     }
 
-    private static AppendBatchResponse createResponse(long endOffset, long sourceOffset) {
-        return AppendBatchResponse.newBuilder()
-                .setOffset(endOffset)
-                .setSourceOffset(sourceOffset)
-                .build();
-    }
-
-    /** Returns an incomplete future while an uncommitted batch or update may change the offset of {@code source}. */
-    private CompletableFuture<?> getOffsetChange(Fingerprint source) {
-        UncommittedBatch batch = uncommittedBatches.get(source);
-        return batch != null ? batch.response() : latestSourceUpdate;
-    }
-
-    /** An announcement must not follow its deletion, which would then be completed a second time. */
-    private boolean isLogged(StoredBatch batch) {
-        if (batch.hasAnnouncedDeletion()) {
-            Fingerprint deletion = PendingDeletions.getDeletionFingerprint(batch);
-            return state.deletions().contains(deletion)
-                    || uncommittedBatches.containsKey(deletion)
-                    || state.fingerprints().getSet().contains(deletion.high(), deletion.low());
+    /** Returns a pending commit that may change an offset on which the request depends. */
+    private @Nullable CompletableFuture<?> findOffsetChange(AppendBatchRequest request) {
+        if (request.getBatch().hasSource()) {
+            return uncommitted.findOffsetChange(BatchEncoder.getFingerprint(request.getBatch()));
         }
-        return state.fingerprints().contains(batch) && !state.deletions().contains(BatchEncoder.getFingerprint(batch));
-    }
-
-    private @Nullable TuvaluException checkBudgets(StoredBatch batch) {
-        if (batch.hasAnnouncedDeletion() && state.deletions().isFull()) {
-            return new TuvaluException(
-                    ErrorCode.OVERLOADED,
-                    "The unfinished deletions of partition=%d have reached their limit of %d bytes"
-                            .formatted(context.partition(), PendingDeletions.MAX_SIZE_BYTES));
-        }
-        if (batch.hasSourceUpdate() && holds.exceedsLimit(batch.getSourceUpdate())) {
-            return ErrorMessages.createTooLarge(
-                    "sources", "would exceed the limit of %d holds".formatted(SourceHolds.MAX_HOLD_COUNT));
-        }
-        if (SourceRequests.isHoldUpdate(batch)) {
-            return null;
-        }
-        IngestSettings settings = context.settings();
-        long fingerprintCount = state.fingerprints().getSize() + uncommittedBatches.size();
-        long maxFingerprints = settings.getMaxFingerprints(batch.getLabels().size());
-        if (SourceOffsets.hasSource(batch)) {
-            if (holds.isHeld()) {
-                return new TuvaluException(
-                        ErrorCode.OVERLOADED,
-                        "Batch refused because a snapshot holds the sources: partition=" + context.partition());
+        for (Source source : request.getExpectedSourcesList()) {
+            CompletableFuture<?> change = uncommitted.findOffsetChange(SourceNames.getFingerprint(source.getName()));
+            if (change != null) {
+                return change;
             }
-            if (exceedsExcludedOffsetLimit(batch)) {
-                return new TuvaluException(
-                        ErrorCode.OVERLOADED,
-                        "The sources of partition=%d have reached their limit of %d excluded offsets; remove unused sources if this persists"
-                                .formatted(context.partition(), ExcludedOffsets.MAX_OFFSET_COUNT));
-            }
-            if (!state.sources().tryRegisterSource(BatchEncoder.getFingerprint(batch))) {
-                return ErrorMessages.createTooLarge(
-                        "source.name",
-                        "is new, and partition %d has reached its limit of %d sources"
-                                .formatted(context.partition(), SourceOffsets.MAX_SOURCE_COUNT));
-            }
-        } else if (fingerprintCount >= maxFingerprints) {
-            return context.metrics().recordRefusal(Refusal.FINGERPRINTS, context.partition(), maxFingerprints);
-        }
-        if (state.backlog().getSizeBytes() + uncommittedBytes >= settings.maxPartitionBacklogBytes()) {
-            return context.metrics()
-                    .recordRefusal(Refusal.BACKLOG, context.partition(), settings.maxPartitionBacklogBytes());
-        }
-        if (batch.hasSourceUpdate() && !state.sources().tryRegisterUpdate(batch.getSourceUpdate())) {
-            return ErrorMessages.createTooLarge(
-                    "sources",
-                    "has new names for which partition %d would exceed its limit of %d sources"
-                            .formatted(context.partition(), SourceOffsets.MAX_SOURCE_COUNT));
         }
         return null;
     }
 
-    private boolean exceedsExcludedOffsetLimit(StoredBatch batch) {
-        ExcludedOffsets excluded = state.sources().getExcludedOffsets();
-        long addedCount = excluded.countAddedOffsets(BatchEncoder.getFingerprint(batch), batch);
-        return addedCount > 0
-                && excluded.getSize() + uncommittedExcludedOffsetCount + addedCount > ExcludedOffsets.MAX_OFFSET_COUNT;
+    private CompletableFuture<AppendBatchResponse> acknowledgeDuplicate(
+            StoredBatch batch, CompletableFuture<AppendBatchResponse> original) {
+        context.metrics().recordDuplicate();
+        // A deposed leader's source offsets are invalid at once, and its fingerprints after a repair.
+        boolean mayHaveMissedRepair = scope.getNanos() - provedAtNanos > MIN_REPAIR_DURATION.toNanos();
+        CompletableFuture<?> confirmed =
+                batch.hasSource() || mayHaveMissedRepair ? readHead(/* isUrgent= */ true) : original;
+        return original.thenCombine(
+                confirmed,
+                (response, _) -> response.toBuilder().setDuplicate(true).build());
     }
 
-    private void removeExpiredHolds() {
-        List<String> names = holds.removeExpiredHolds(scope.getNanos());
-        if (!names.isEmpty()) {
-            var removal = UpdateSourcesRequest.newBuilder()
-                    .setBatchId("expiry-" + state.getEndOffset())
-                    .addAllRemovedNames(names);
-            // If this fails, the next leader repeats it. A removal is independent of the partition count.
-            var _ = appendBatch(SourceRequests.encodeUpdate(removal.build(), context.partition(), 1));
+    private CompletableFuture<AppendBatchResponse> queueBatch(AppendBatchRequest request) {
+        StoredBatch batch = state.deletions().applyAnnouncement(request.getBatch());
+        long nowNanos = scope.getNanos();
+        CompletableFuture<AppendBatchResponse> response = uncommitted.addBatch(batch, nowNanos);
+        if (batch.hasHoldUpdate()) {
+            holds.applyUpdate(batch.getHoldUpdate(), nowNanos);
         }
+        if (request.hasFence()) {
+            fences.addFence(request.getFence(), response.thenApply(AppendBatchResponse::getOffset), nowNanos);
+        }
+        queuedBatches.add(batch);
+        scheduleFlush();
+        return response;
     }
 
     private void sendHeartbeats() {
-        removeExpiredHolds();
+        // If a release fails, the next leader repeats it.
+        holds.releaseExpiredHolds(scope.getNanos(), state.getEndOffset()).forEach(release -> {
+            var _ = appendBatch(release);
+        });
         fences.dropOldFences(scope.getNanos());
         Duration interval = context.heartbeatInterval().get();
         long nowNanos = scope.getNanos();
@@ -407,7 +284,7 @@ public final class PartitionLeader {
 
     /** An entry is applied atomically, and an operation takes a step of its own. */
     private static boolean hasOperation(StoredBatch batch) {
-        return !batch.getOperation().isEmpty();
+        return batch.hasOperation() || batch.hasAnnouncement();
     }
 
     private void commitEntry(long offset, ByteString entry, List<StoredBatch> batches) {
@@ -423,11 +300,13 @@ public final class PartitionLeader {
         eventServer.recordCommit();
         long nowNanos = scope.getNanos();
         for (StoredBatch batch : batches) {
-            UncommittedBatch committed =
-                    Objects.requireNonNull(uncommittedBatches.remove(BatchEncoder.getFingerprint(batch)));
-            uncommittedBytes -= batch.getSerializedSize();
-            uncommittedExcludedOffsetCount -= batch.getSourceExcludedOffsetsCount();
-            committed.response().complete(createResponse(offset + 1, batch.getSourceEndOffset()));
+            UncommittedBatches.Batch committed = uncommitted.removeBatch(batch);
+            committed
+                    .response()
+                    .complete(AppendBatchResponse.newBuilder()
+                            .setOffset(offset + 1)
+                            .setSourceOffset(batch.getSource().getEndOffset())
+                            .build());
             context.metrics().recordCommit(batch.getLabels().size(), nowNanos - committed.acceptedAtNanos());
         }
         checkpointer.startCheckpointIfDue();

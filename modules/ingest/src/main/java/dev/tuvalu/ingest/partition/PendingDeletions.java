@@ -2,7 +2,7 @@ package dev.tuvalu.ingest.partition;
 
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.RowOperation;
-import dev.tuvalu.core.proto.AnnouncedDeletion;
+import dev.tuvalu.core.proto.DeletionWithdrawal;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.BatchEncoder;
@@ -27,8 +27,8 @@ public final class PendingDeletions {
 
     public static Fingerprint getDeletionFingerprint(StoredBatch announcement) {
         return new Fingerprint(
-                announcement.getAnnouncedDeletion().getFingerprintHigh(),
-                announcement.getAnnouncedDeletion().getFingerprintLow());
+                announcement.getAnnouncement().getDeletionHigh(),
+                announcement.getAnnouncement().getDeletionLow());
     }
 
     boolean contains(Fingerprint deletion) {
@@ -47,23 +47,31 @@ public final class PendingDeletions {
     }
 
     /** Gives a pending deletion the keys and the time of its announcement, whichever attempt sends it. Other batches are unchanged. */
-    void applyAnnouncement(Fingerprint fingerprint, StoredBatch.Builder batch) {
-        StoredBatch announcement = announcementsByDeletion.get(fingerprint);
-        if (announcement != null) {
-            RowOperation announced = EventEntryCodec.decodeOperation(announcement.getOperation());
-            batch.setOperation(RowOperation.newBuilder()
-                    .setDeletedKeys(announced.getAnnouncedKeys())
-                    .setDeletionTimestamp(announced.getDeletionTimestamp())
-                    .build()
-                    .toByteString());
+    StoredBatch applyAnnouncement(StoredBatch batch) {
+        StoredBatch announcement =
+                batch.hasOperation() ? announcementsByDeletion.get(BatchEncoder.getFingerprint(batch)) : null;
+        if (announcement == null) {
+            return batch;
         }
+        RowOperation announced =
+                EventEntryCodec.decodeOperation(announcement.getAnnouncement().getRowOperation());
+        StoredBatch.Builder deletion = batch.toBuilder();
+        deletion.getOperationBuilder()
+                .setRowOperation(RowOperation.newBuilder()
+                        .setDeletedKeys(announced.getAnnouncedKeys())
+                        .setDeletionTimestamp(announced.getDeletionTimestamp())
+                        .build()
+                        .toByteString());
+        return deletion.build();
     }
 
     public void addBatches(List<StoredBatch> batches) {
         for (StoredBatch batch : batches) {
-            if (batch.getAnnouncedDeletion().getWithdrawn()) {
-                announcementsByDeletion.remove(getDeletionFingerprint(batch));
-            } else if (batch.hasAnnouncedDeletion()) {
+            if (batch.hasWithdrawal()) {
+                announcementsByDeletion.remove(new Fingerprint(
+                        batch.getWithdrawal().getDeletionHigh(),
+                        batch.getWithdrawal().getDeletionLow()));
+            } else if (batch.hasAnnouncement()) {
                 announcementsByDeletion.put(getDeletionFingerprint(batch), batch);
             } else if (!announcementsByDeletion.isEmpty()) {
                 announcementsByDeletion.remove(BatchEncoder.getFingerprint(batch));
@@ -79,14 +87,15 @@ public final class PendingDeletions {
     }
 
     private static StoredBatch createWithdrawal(StoredBatch announcement) {
-        AnnouncedDeletion deletion = announcement.getAnnouncedDeletion().toBuilder()
-                .setWithdrawn(true)
+        var deletion = DeletionWithdrawal.newBuilder()
+                .setDeletionHigh(announcement.getAnnouncement().getDeletionHigh())
+                .setDeletionLow(announcement.getAnnouncement().getDeletionLow())
                 .build();
         Fingerprint fingerprint = Fingerprint.computeForOperation("recover", deletion.toByteString());
         return StoredBatch.newBuilder()
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
-                .setAnnouncedDeletion(deletion)
+                .setWithdrawal(deletion)
                 .build();
     }
 

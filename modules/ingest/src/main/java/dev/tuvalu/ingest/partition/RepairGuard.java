@@ -1,13 +1,16 @@
 package dev.tuvalu.ingest.partition;
 
+import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.storage.ControlRecords;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.BatchEncoder;
 import dev.tuvalu.ingest.deduplication.FingerprintIndex;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import dev.tuvalu.ingest.source.SourceOffsets;
 import java.util.List;
@@ -23,12 +26,13 @@ public final class RepairGuard {
     private RepairGuard() {}
 
     static CompletableFuture<AppendBatchResponse> appendBatch(
-            PartitionLeader leader, long repairTimestamp, StoredBatch batch) {
-        if (isOrderingMarker(batch)) {
+            PartitionLeader leader, long repairTimestamp, AppendBatchRequest request) {
+        StoredBatch batch = request.getBatch();
+        if (batch.hasOrderingMarker()) {
             // A marker from before a repair is no duplicate: it may be lost, or cover the offset of a lost
             // operation that its retry has logged again. A second marker changes no row.
-            return leader.appendBatch(batch.toBuilder()
-                    .setFingerprintLow(batch.getFingerprintLow() + repairTimestamp)
+            return leader.appendBatch(request.toBuilder()
+                    .setBatch(batch.toBuilder().setFingerprintLow(batch.getFingerprintLow() + repairTimestamp))
                     .build());
         }
         FingerprintIndex fingerprints = leader.getState().fingerprints();
@@ -38,40 +42,40 @@ public final class RepairGuard {
                     "batch_id: this batch was received before a loss of data that \"tuvalu recover\" has reported, and the"
                             + " model may lack some or all of it. A new batch_id applies all of it again");
         }
-        if (SourceOffsets.hasSource(batch)) {
+        if (batch.hasSource()) {
             if (mayRepeatLostSource(leader.getState().sources(), batch)) {
                 return refuseBatch(
                         ErrorCode.DATA_LOSS,
                         "source.name: has no offset, and \"tuvalu recover\" has removed offsets, so its records may be trained"
                                 + " already. Set its offset first, with UpdateSources or a batch without events");
             }
-        } else if (fingerprints.hasLostFingerprints() && !fingerprints.contains(batch) && requiresFingerprint(batch)) {
+        } else if (fingerprints.hasLostFingerprints()
+                && !fingerprints.contains(request)
+                && requiresFingerprint(batch)) {
             return refuseBatch(ErrorCode.OVERLOADED, LOST_FINGERPRINTS_MESSAGE);
         }
-        return leader.appendBatch(batch);
-    }
-
-    private static boolean isOrderingMarker(StoredBatch batch) {
-        return batch.getAfterOffsetsCount() > 0 && batch.getOperation().isEmpty();
+        return leader.appendBatch(request);
     }
 
     /** A restore is exempt, because its operations have no effect once it has finished or is superseded. */
     private static boolean requiresFingerprint(StoredBatch batch) {
-        return batch.getOperation().isEmpty()
+        ByteString operation = ControlRecords.getRowOperation(batch);
+        return operation.isEmpty()
                 ? !batch.getLabels().isEmpty()
-                : EventEntryCodec.decodeOperation(batch.getOperation()).getRestoreId() == 0;
+                : EventEntryCodec.decodeOperation(operation).getRestoreId() == 0;
     }
 
     private static boolean mayRepeatLostSource(SourceOffsets offsets, StoredBatch batch) {
         if (batch.getLabels().isEmpty()
-                || batch.getSourceStartOffset() > 0
+                || batch.getSource().getStartOffset() > 0
                 || offsets.getOffset(BatchEncoder.getFingerprint(batch)) > 0) {
             return false;
         }
         List<String> names = offsets.listSources().getSourcesList().stream()
                 .map(Source::getName)
                 .toList();
-        return !names.contains(batch.getSourceName()) && names.stream().anyMatch(SourceNames::isLostOffsetsMarker);
+        return !names.contains(batch.getSource().getName())
+                && names.stream().anyMatch(SourceNames::isLostOffsetsMarker);
     }
 
     private static CompletableFuture<AppendBatchResponse> refuseBatch(ErrorCode code, String message) {

@@ -1,8 +1,13 @@
 package dev.tuvalu.ingest.source;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.v1.RejectedRecord;
 import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.ingest.BatchEncoder;
 import dev.tuvalu.ingest.deduplication.FingerprintEditor.Outcome;
@@ -10,13 +15,15 @@ import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.ingest.proto.PartitionHeader.SourceOffset;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
  * Edits a header's source offsets after a loss of entries, so that none directly follows lost records. An offset returns to the
- * start of batches that no shard has trained. If the records before it may be lost for some shard, its source is removed.
+ * start of batches that no shard has trained. If the records before it may be lost for some shard, its source is removed. So is a
+ * source whose state such a batch has replaced, because the earlier state is unknown.
  */
 public final class SourceEditor {
     private final Map<Fingerprint, Long> rewoundOffsets = new HashMap<>();
@@ -25,6 +32,9 @@ public final class SourceEditor {
     /** The sources without an intact batch after their last uncertain one. */
     private final Set<Fingerprint> uncertainSources = new HashSet<>();
 
+    /** The rejected records of the rewound batches, which the connector may have reported, and so must not train. */
+    private final SetMultimap<Fingerprint, RejectedRecord> rewoundRejections = LinkedHashMultimap.create();
+
     private boolean hasUnknownEntry;
 
     /** Receives the known batches in the log's order. */
@@ -32,12 +42,12 @@ public final class SourceEditor {
         for (Source source : batch.getSourceUpdate().getSourcesList()) {
             addIntactOffset(SourceNames.getFingerprint(source.getName()), source.getOffset());
         }
-        if (SourceOffsets.hasSource(batch)) {
+        if (batch.hasSource()) {
             Fingerprint source = BatchEncoder.getFingerprint(batch);
             switch (outcome) {
-                case INTACT -> addIntactOffset(source, batch.getSourceEndOffset());
+                case INTACT -> addIntactOffset(source, batch.getSource().getEndOffset());
                 case UNCERTAIN -> uncertainSources.add(source);
-                case UNTRAINED -> rewoundOffsets.putIfAbsent(source, batch.getSourceStartOffset());
+                case UNTRAINED -> rewindSource(source, batch.getSource());
             }
         }
     }
@@ -57,9 +67,18 @@ public final class SourceEditor {
         return rewindSources(header).stream().filter(this::mayFollowLostRecords).toList();
     }
 
+    private void rewindSource(Fingerprint source, SourceRange range) {
+        rewoundOffsets.putIfAbsent(source, range.getStartOffset());
+        rewoundRejections.putAll(source, range.getRejectedRecordsList());
+        if (range.hasState()) {
+            uncertainSources.add(source);
+        }
+    }
+
     private void addIntactOffset(Fingerprint source, long offset) {
         intactOffsets.put(source, offset);
         rewoundOffsets.remove(source);
+        rewoundRejections.removeAll(source);
         uncertainSources.remove(source);
     }
 
@@ -69,6 +88,10 @@ public final class SourceEditor {
                         .setOffset(Math.min(
                                 source.getOffset(),
                                 rewoundOffsets.getOrDefault(getFingerprint(source), Long.MAX_VALUE)))
+                        .clearRejectedRecords()
+                        .addAllRejectedRecords(Sets.union(
+                                rewoundRejections.get(getFingerprint(source)),
+                                new LinkedHashSet<>(source.getRejectedRecordsList())))
                         .build())
                 .toList();
     }

@@ -3,8 +3,8 @@ package dev.tuvalu.ingest.source;
 import com.google.common.primitives.Longs;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.core.proto.SourceFence;
-import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
+import dev.tuvalu.ingest.proto.SourceFence;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -86,21 +86,21 @@ public final class SourceFences {
         }
     }
 
-    public boolean isFenced(StoredBatch batch) {
-        if (!batch.hasObservedOffset()) {
+    public boolean isFenced(AppendBatchRequest request) {
+        if (!request.hasObservedOffset()) {
             return false;
         }
-        if (!hasObserved(batch, generalEndOffset)) {
+        if (!hasObserved(request, generalEndOffset)) {
             return true;
         }
-        if (idFences.isEmpty() || hasObserved(batch, idFences.getLast().endOffset())) {
+        if (idFences.isEmpty() || hasObserved(request, idFences.getLast().endOffset())) {
             return false;
         }
         List<IdFence> unobserved = idFences.reversed().stream()
-                .takeWhile(fence -> !hasObserved(batch, fence.endOffset()))
+                .takeWhile(fence -> !hasObserved(request, fence.endOffset()))
                 .toList();
         var events = new EventBatch(schema);
-        events.addAll(batch);
+        events.addAll(request.getBatch());
         return IntStream.range(0, schema.getFeatureCount())
                 .anyMatch(feature -> isColumnFenced(events, feature, unobserved));
     }
@@ -124,7 +124,7 @@ public final class SourceFences {
         return false;
     }
 
-    private static boolean hasObserved(StoredBatch batch, CompletableFuture<Long> endOffset) {
-        return endOffset.state() == Future.State.SUCCESS && endOffset.resultNow() <= batch.getObservedOffset();
+    private static boolean hasObserved(AppendBatchRequest request, CompletableFuture<Long> endOffset) {
+        return endOffset.state() == Future.State.SUCCESS && endOffset.resultNow() <= request.getObservedOffset();
     }
 }

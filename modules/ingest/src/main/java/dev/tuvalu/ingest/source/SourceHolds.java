@@ -1,56 +1,75 @@
 package dev.tuvalu.ingest.source;
 
 import com.google.common.collect.Maps;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.SourceNames;
-import dev.tuvalu.api.v1.Source;
-import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.core.proto.HoldUpdate;
+import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The holds of one leadership, during which no source advances, so that a snapshot's rows and offsets are one cut. A hold is
- * stored among the sources, and so survives a takeover. Its deadline is not stored, and depends on no other node's clock.
+ * logged, and so survives a takeover. Its deadline is not, and depends on no other node's clock.
  */
 public final class SourceHolds {
-    public static final int MAX_HOLD_COUNT = 64;
+    static final int MAX_HOLD_COUNT = 64;
 
+    private final int partition;
     private final Map<String, Long> deadlinesNanos = new LinkedHashMap<>();
 
-    public SourceHolds(SourceList storedSources, long nowNanos) {
-        renewHolds(storedSources.getSourcesList(), nowNanos);
+    public SourceHolds(int partition, CommittedHolds committed, long nowNanos) {
+        this.partition = partition;
+        renewHolds(committed.listNames(), nowNanos);
     }
 
-    public void applyUpdate(UpdateSourcesRequest update, long nowNanos) {
-        renewHolds(update.getSourcesList(), nowNanos);
-        update.getRemovedNamesList().forEach(deadlinesNanos::remove);
+    /** Returns the error for a source's batch during a hold, or for too many holds. */
+    public @Nullable TuvaluException checkBatch(StoredBatch batch) {
+        if (batch.hasSource() && !deadlinesNanos.isEmpty()) {
+            return new TuvaluException(
+                    ErrorCode.OVERLOADED, "Batch refused because a snapshot holds the sources: partition=" + partition);
+        }
+        if (batch.hasHoldUpdate() && exceedsLimit(batch.getHoldUpdate())) {
+            return ErrorMessages.createTooLarge(
+                    "sources", "would exceed the limit of %d holds".formatted(MAX_HOLD_COUNT));
+        }
+        return null;
     }
 
-    public boolean exceedsLimit(UpdateSourcesRequest update) {
-        long addedCount = update.getSourcesList().stream()
-                .map(Source::getName)
-                .filter(name -> SourceNames.isHold(name) && !deadlinesNanos.containsKey(name))
+    public void applyUpdate(HoldUpdate update, long nowNanos) {
+        renewHolds(update.getAcquiredNamesList(), nowNanos);
+        update.getReleasedNamesList().forEach(deadlinesNanos::remove);
+    }
+
+    /** Returns the records that log their release. {@code endOffset} is the log's, and makes the fingerprint unique. */
+    public List<AppendBatchRequest> releaseExpiredHolds(long nowNanos, long endOffset) {
+        Map<String, Long> expired = Maps.filterValues(deadlinesNanos, deadlineNanos -> nowNanos - deadlineNanos >= 0);
+        if (expired.isEmpty()) {
+            return List.of();
+        }
+        var release = UpdateSourcesRequest.newBuilder()
+                .setBatchId("expiry-" + endOffset)
+                .addAllRemovedNames(expired.keySet())
+                .build();
+        expired.clear();
+        // A removal is independent of the partition count.
+        return SourceRequests.encodeUpdate(release, partition, 1);
+    }
+
+    private boolean exceedsLimit(HoldUpdate update) {
+        long addedCount = update.getAcquiredNamesList().stream()
+                .filter(name -> !deadlinesNanos.containsKey(name))
                 .count();
         return addedCount > 0 && deadlinesNanos.size() + addedCount > MAX_HOLD_COUNT;
     }
 
-    public boolean isHeld() {
-        return !deadlinesNanos.isEmpty();
-    }
-
-    /** Returns their names, which the caller removes from the stored sources. */
-    public List<String> removeExpiredHolds(long nowNanos) {
-        Map<String, Long> expired = Maps.filterValues(deadlinesNanos, deadlineNanos -> nowNanos - deadlineNanos >= 0);
-        List<String> names = List.copyOf(expired.keySet());
-        expired.clear();
-        return names;
-    }
-
-    private void renewHolds(List<Source> sources, long nowNanos) {
-        sources.stream()
-                .map(Source::getName)
-                .filter(SourceNames::isHold)
-                .forEach(name -> deadlinesNanos.put(name, nowNanos + SourceNames.HOLD_TIMEOUT.toNanos()));
+    private void renewHolds(List<String> names, long nowNanos) {
+        names.forEach(name -> deadlinesNanos.put(name, nowNanos + SourceNames.HOLD_TIMEOUT.toNanos()));
     }
 }

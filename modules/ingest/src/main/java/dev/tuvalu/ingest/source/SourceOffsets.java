@@ -1,13 +1,14 @@
 package dev.tuvalu.ingest.source;
 
+import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
-import dev.tuvalu.api.v1.UpdateSourcesRequest;
-import dev.tuvalu.core.data.Exclusion;
+import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.core.proto.SourceUpdate;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.ingest.BatchEncoder;
 import dev.tuvalu.ingest.proto.PartitionHeader;
@@ -21,39 +22,46 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The committed offset of each source of one partition. An offset never expires. */
+/** The committed offset, rejected records and state of each source of one partition. None of them expires. */
 public final class SourceOffsets {
     /** Keeps the checkpoint's header, which is one chunk, near 300 KB with the names of Kafka's sources. */
     public static final int MAX_SOURCE_COUNT = 4096;
 
     private final Map<Fingerprint, Source> sources = new LinkedHashMap<>();
     private final Set<Fingerprint> uncommittedSources = new HashSet<>();
-    private final ExcludedOffsets excludedOffsets = new ExcludedOffsets();
+    private long sizeBytes;
     private boolean isExhaustive;
 
     public SourceOffsets(PartitionHeader header) {
         isExhaustive = header.getExhaustiveSources();
         for (SourceOffset source : header.getSourceOffsetsList()) {
             var fingerprint = new Fingerprint(source.getFingerprintHigh(), source.getFingerprintLow());
-            excludedOffsets.addOffsets(
-                    fingerprint,
-                    Exclusion.zipLists(source.getExcludedOffsetsList(), source.getExcludedChecksumsList()),
-                    source.getOffset());
-            putSource(fingerprint, source.getName(), source.getOffset(), source.hasEpoch() ? source.getEpoch() : null);
+            var restored = Source.newBuilder()
+                    .setName(selectName(source.getName(), fingerprint))
+                    .setOffset(source.getOffset())
+                    .addAllRejectedRecords(source.getRejectedRecordsList())
+                    .setState(source.getState());
+            if (source.hasEpoch()) {
+                restored.setEpoch(source.getEpoch());
+            }
+            putSource(fingerprint, restored.build());
         }
-    }
-
-    public static boolean hasSource(StoredBatch batch) {
-        return batch.getSourceEndOffset() != 0 || !batch.getSourceName().isEmpty();
     }
 
     /** Returns 0 for an unknown source. */
     public long getOffset(Fingerprint source) {
-        return sources.getOrDefault(source, Source.getDefaultInstance()).getOffset();
+        return getSource(source).getOffset();
     }
 
-    public ExcludedOffsets getExcludedOffsets() {
-        return excludedOffsets;
+    /** Returns the serialized size of all sources. */
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Returns whether {@code source} would get rejected records, or a larger state than the stored one. */
+    public boolean increasesSize(Fingerprint source, int rejectedRecordCount, ByteString state) {
+        return rejectedRecordCount > 0
+                || state.size() > getSource(source).getState().size();
     }
 
     public SourceList listSources() {
@@ -69,8 +77,7 @@ public final class SourceOffsets {
      */
     public @Nullable TuvaluException checkOffsets(List<Source> expectedSources) {
         for (Source expected : expectedSources) {
-            Source stored =
-                    sources.getOrDefault(SourceNames.getFingerprint(expected.getName()), Source.getDefaultInstance());
+            Source stored = getSource(SourceNames.getFingerprint(expected.getName()));
             boolean isComparable = !SourceNames.isPlaceholder(expected.getName())
                     || !(stored.getName().isEmpty() || SourceNames.isPlaceholder(stored.getName()));
             if (isComparable && stored.getOffset() != expected.getOffset()) {
@@ -98,13 +105,11 @@ public final class SourceOffsets {
     }
 
     /** The same for all new sources of an update, whose removals make room for them. */
-    public boolean tryRegisterUpdate(UpdateSourcesRequest update) {
+    public boolean tryRegisterUpdate(SourceUpdate update) {
         Set<Fingerprint> removed = update.getRemovedNamesList().stream()
-                .filter(name -> !SourceNames.isHold(name))
                 .map(SourceNames::getFingerprint)
                 .collect(Collectors.toSet());
         Set<Fingerprint> added = update.getSourcesList().stream()
-                .filter(source -> !SourceNames.isHold(source.getName()))
                 .map(source -> SourceNames.getFingerprint(source.getName()))
                 .filter(source -> !sources.containsKey(source)
                         && !uncommittedSources.contains(source)
@@ -126,28 +131,14 @@ public final class SourceOffsets {
 
     public void addBatches(List<StoredBatch> batches) {
         for (StoredBatch batch : batches) {
-            if (hasSource(batch)) {
-                Fingerprint fingerprint = BatchEncoder.getFingerprint(batch);
-                excludedOffsets.addOffsets(
-                        fingerprint, ExcludedOffsets.selectLoggedOffsets(batch), batch.getSourceEndOffset());
-                putSource(
-                        fingerprint,
-                        batch.getSourceName(),
-                        batch.getSourceEndOffset(),
-                        selectEpoch(fingerprint, batch));
+            if (batch.hasSource()) {
+                advanceSource(BatchEncoder.getFingerprint(batch), batch.getSource());
             } else if (batch.hasSourceUpdate()) {
-                UpdateSourcesRequest update = batch.getSourceUpdate();
+                SourceUpdate update = batch.getSourceUpdate();
                 update.getSourcesList()
-                        .forEach(source -> sources.put(SourceNames.getFingerprint(source.getName()), source));
-                uncommittedSources.removeIf(sources::containsKey);
-                update.getRemovedNamesList().forEach(name -> sources.remove(SourceNames.getFingerprint(name)));
-                isExhaustive &= update.getRemovedNamesList().stream().allMatch(SourceNames::isHold);
-                // An update may follow a truncation of the source's log, after which the offsets have other records.
-                Stream.concat(
-                                update.getSourcesList().stream().map(Source::getName),
-                                update.getRemovedNamesList().stream())
-                        .map(SourceNames::getFingerprint)
-                        .forEach(excludedOffsets::removeSource);
+                        .forEach(source -> putSource(SourceNames.getFingerprint(source.getName()), source));
+                update.getRemovedNamesList().forEach(name -> removeSource(SourceNames.getFingerprint(name)));
+                isExhaustive &= update.getRemovedNamesCount() == 0;
             }
         }
     }
@@ -155,47 +146,62 @@ public final class SourceOffsets {
     public void writeHeader(PartitionHeader.Builder header) {
         header.setExhaustiveSources(isExhaustive);
         sources.forEach((fingerprint, source) -> {
-            List<Exclusion> exclusions = excludedOffsets.listOffsets(fingerprint);
             SourceOffset.Builder stored = header.addSourceOffsetsBuilder()
                     .setFingerprintHigh(fingerprint.high())
                     .setFingerprintLow(fingerprint.low())
                     .setName(source.getName())
                     .setOffset(source.getOffset())
-                    .addAllExcludedOffsets(Exclusion.listOffsets(exclusions))
-                    .addAllExcludedChecksums(Exclusion.listChecksums(exclusions));
+                    .addAllRejectedRecords(source.getRejectedRecordsList())
+                    .setState(source.getState());
             if (source.hasEpoch()) {
                 stored.setEpoch(source.getEpoch());
             }
         });
     }
 
-    /** Holds have their own limit in {@link SourceHolds}. */
-    private long countSources() {
-        return sources.values().stream()
-                        .filter(source -> !SourceNames.isHold(source.getName()))
-                        .count()
-                + uncommittedSources.size();
+    private int countSources() {
+        return sources.size() + uncommittedSources.size();
     }
 
-    /** A batch that only excludes offsets keeps the stored epoch, unless it has its own. */
-    private @Nullable Integer selectEpoch(Fingerprint fingerprint, StoredBatch batch) {
-        if (batch.hasSourceEpoch()) {
-            return batch.getSourceEpoch();
-        }
-        Source stored = sources.getOrDefault(fingerprint, Source.getDefaultInstance());
-        boolean isExclusion =
-                batch.getSourceExcludedOffsetsCount() > 0 && batch.getSourceEndOffset() == stored.getOffset();
-        return isExclusion && stored.hasEpoch() ? stored.getEpoch() : null;
+    private Source getSource(Fingerprint source) {
+        return sources.getOrDefault(source, Source.getDefaultInstance());
     }
 
-    private void putSource(Fingerprint fingerprint, String name, long offset, @Nullable Integer epoch) {
-        var source = Source.newBuilder()
-                .setName(name.isEmpty() ? SourceNames.formatPlaceholder(fingerprint) : name)
-                .setOffset(offset);
-        if (epoch != null) {
-            source.setEpoch(epoch);
+    private void advanceSource(Fingerprint fingerprint, SourceRange range) {
+        Source stored = getSource(fingerprint);
+        Source.Builder source = stored.toBuilder()
+                .setName(selectName(range.getName(), fingerprint))
+                .setOffset(range.getEndOffset())
+                .clearRejectedRecords();
+        Stream.concat(
+                        range.getRejectedRecordsList().stream(),
+                        stored.getRejectedRecordsList().stream()
+                                .filter(record -> record.getOffset() >= range.getEndOffset()))
+                .distinct()
+                .forEach(source::addRejectedRecords);
+        if (range.hasState()) {
+            source.setState(range.getState());
         }
-        sources.put(fingerprint, source.build());
+        if (range.hasEpoch()) {
+            source.setEpoch(range.getEpoch());
+        } else if (range.getEndOffset() != stored.getOffset()) {
+            source.clearEpoch();
+        }
+        putSource(fingerprint, source.build());
+    }
+
+    private void putSource(Fingerprint fingerprint, Source source) {
+        sizeBytes += source.getSerializedSize() - getSource(fingerprint).getSerializedSize();
+        sources.put(fingerprint, source);
         uncommittedSources.remove(fingerprint);
+    }
+
+    private void removeSource(Fingerprint fingerprint) {
+        sizeBytes -= getSource(fingerprint).getSerializedSize();
+        sources.remove(fingerprint);
+    }
+
+    private static String selectName(String name, Fingerprint fingerprint) {
+        return name.isEmpty() ? SourceNames.formatPlaceholder(fingerprint) : name;
     }
 }

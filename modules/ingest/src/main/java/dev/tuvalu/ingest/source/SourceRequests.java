@@ -10,6 +10,9 @@ import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.storage.ControlRecords;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -18,10 +21,9 @@ public final class SourceRequests {
     private SourceRequests() {}
 
     public static SourceList mergeLists(List<SourceList> lists) {
-        List<Source> sources = lists.stream()
-                .flatMap(list -> list.getSourcesList().stream())
-                .filter(source -> !SourceNames.isHold(source.getName()))
-                .toList();
+        List<Source> sources =
+                lists.stream().flatMap(list -> list.getSourcesList().stream()).toList();
+
         return SourceList.newBuilder()
                 .setExhaustive(lists.stream().allMatch(SourceList::getExhaustive))
                 .addAllSources(SourceNames.indexSources(sources).values().stream()
@@ -30,40 +32,36 @@ public final class SourceRequests {
                 .build();
     }
 
-    /** The partition of a placeholder is unknown, so every partition stores it. Each also stores every hold and marker of lost offsets, and applies every removal. */
-    public static StoredBatch encodeUpdate(UpdateSourcesRequest request, int partition, int partitionCount) {
+    /** Returns the partition's control records. The partition of a placeholder is unknown, so every partition stores it. Each also stores every hold and marker of lost offsets, and applies every removal. */
+    public static List<AppendBatchRequest> encodeUpdate(
+            UpdateSourcesRequest request, int partition, int partitionCount) {
         var update = UpdateSourcesRequest.newBuilder()
                 .addAllSources(selectSources(request.getSourcesList(), partition, partitionCount))
                 .addAllRemovedNames(request.getRemovedNamesList())
                 .build();
         Fingerprint fingerprint = Fingerprint.computeForSourceUpdate(request.getBatchId(), update);
-        StoredBatch batch = StoredBatch.newBuilder()
-                .setRoutingHashHigh(partition)
-                .setFingerprintHigh(fingerprint.high())
-                .setFingerprintLow(fingerprint.low())
-                .setSourceUpdate(update.toBuilder()
-                        .addAllExpectedSources(
-                                selectSources(request.getExpectedSourcesList(), partition, partitionCount)))
-                .build();
-        return addObservedOffset(batch, partition, request.getObservedToken());
+        var requests = new ArrayList<AppendBatchRequest>();
+        for (StoredBatch record : ControlRecords.splitUpdate(update)) {
+            var append = AppendBatchRequest.newBuilder()
+                    .setRoutingHashHigh(partition)
+                    .setBatch(record.toBuilder()
+                            .setFingerprintHigh(fingerprint.high() + requests.size())
+                            .setFingerprintLow(fingerprint.low()))
+                    .addAllExpectedSources(selectSources(request.getExpectedSourcesList(), partition, partitionCount));
+            requests.add(addObservedOffset(append.build(), partition, request.getObservedToken()));
+        }
+        return requests;
     }
 
     /** Requires that {@code observedToken} is valid or empty. */
-    public static StoredBatch addObservedOffset(StoredBatch batch, int partition, String observedToken) {
+    public static AppendBatchRequest addObservedOffset(
+            AppendBatchRequest request, int partition, String observedToken) {
         return observedToken.isEmpty()
-                ? batch
-                : batch.toBuilder()
+                ? request
+                : request.toBuilder()
                         .setObservedOffset(
                                 Token.parse(observedToken, "observed_token").getOffset(partition))
                         .build();
-    }
-
-    /** Returns whether the batch only sets or removes holds, which must succeed whenever a source can advance. */
-    public static boolean isHoldUpdate(StoredBatch batch) {
-        UpdateSourcesRequest update = batch.getSourceUpdate();
-        return update.getSourcesCount() + update.getRemovedNamesCount() > 0
-                && update.getSourcesList().stream().map(Source::getName).allMatch(SourceNames::isHold)
-                && update.getRemovedNamesList().stream().allMatch(SourceNames::isHold);
     }
 
     private static List<Source> selectSources(List<Source> sources, int partition, int partitionCount) {

@@ -9,10 +9,12 @@ import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.RejectedRecord;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.core.proto.OrderingMarker;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.storage.EventEntryCodec;
@@ -22,6 +24,7 @@ import dev.tuvalu.ingest.IngestCluster.Node;
 import dev.tuvalu.ingest.LeaderMethods;
 import dev.tuvalu.ingest.deduplication.FingerprintEditor.Outcome;
 import dev.tuvalu.ingest.partition.PendingDeletions;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.ingest.proto.ReadStateRequest;
@@ -128,6 +131,33 @@ final class FingerprintEditorTest {
     }
 
     @Test
+    void rewoundSourceKeepsTheRejectionsOfItsUntrainedBatches() {
+        var rejection = RejectedRecord.newBuilder().setOffset(0).setChecksum(7).build();
+        SendEventsRequest.Builder rejecting = createSourceBatch(0).toBuilder();
+        rejecting.getSourceBuilder().addRejectedRecords(rejection);
+        FingerprintEditor editor = readCopyAfter(rejecting.build(), createSourceBatch(1));
+        summarizedBatches.forEach(batch -> editor.addBatch(batch, Outcome.UNTRAINED));
+        restartFromCheckpoint(editor);
+
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .containsExactly(Source.newBuilder()
+                        .setName("source")
+                        .addRejectedRecords(rejection)
+                        .build());
+    }
+
+    @Test
+    void sourceIsRemovedIfAnUntrainedBatchHasReplacedItsState() {
+        SendEventsRequest.Builder batch = createSourceBatch(0).toBuilder();
+        batch.getSourceBuilder().setState(ByteString.copyFromUtf8("after the batch"));
+        FingerprintEditor editor = readCopyAfter(batch.build());
+
+        editor.addBatch(summarizedBatches.getFirst(), Outcome.UNTRAINED);
+
+        assertThat(editor.listRemovedSources(header)).hasSize(1);
+    }
+
+    @Test
     void removedSourceAcceptsEventsOnlyAfterItsOffsetIsSet() {
         FingerprintEditor editor = readCopyAfter(createSourceBatch(0));
         editor.addUnknownEntry(/* followsHeader= */ false);
@@ -194,7 +224,7 @@ final class FingerprintEditorTest {
         StoredBatch marker = StoredBatch.newBuilder()
                 .setFingerprintHigh(1)
                 .setFingerprintLow(2)
-                .addAfterOffsets(1)
+                .setOrderingMarker(OrderingMarker.newBuilder().addAfterOffsets(1))
                 .build();
         var _ = appendBatch(marker);
         FingerprintEditor editor = readCopyAfter();
@@ -241,8 +271,7 @@ final class FingerprintEditorTest {
         var _ = readCopyAfter(createSourceBatch(0));
         var sources = new SourceOffsets(header);
         var laterBatches = List.of(StoredBatch.newBuilder()
-                .setSourceName("later")
-                .setSourceEndOffset(1)
+                .setSource(SourceRange.newBuilder().setName("later").setEndOffset(1))
                 .build());
 
         ByteString removal =
@@ -259,9 +288,8 @@ final class FingerprintEditorTest {
     void removalWithdrawsAnAnnouncementWhoseDeletionIsLost(boolean isInHeader) {
         cluster.awaitToken(node.ingest.deleteRows(DELETION));
         var _ = readCopyAfter();
-        List<StoredBatch> announcements = summarizedBatches.stream()
-                .filter(StoredBatch::hasAnnouncedDeletion)
-                .toList();
+        List<StoredBatch> announcements =
+                summarizedBatches.stream().filter(StoredBatch::hasAnnouncement).toList();
         Fingerprint deletion = PendingDeletions.getDeletionFingerprint(announcements.getFirst());
         var deletions = new PendingDeletions(header);
         deletions.addBatches(announcements);
@@ -344,7 +372,11 @@ final class FingerprintEditorTest {
     }
 
     private AppendBatchResponse appendBatch(StoredBatch batch) {
-        return cluster.awaitValue(cluster.call(node, LeaderMethods.APPEND_BATCH, batch, Duration.ofSeconds(5)));
+        return cluster.awaitValue(cluster.call(
+                node,
+                LeaderMethods.APPEND_BATCH,
+                AppendBatchRequest.newBuilder().setBatch(batch).build(),
+                Duration.ofSeconds(5)));
     }
 
     private boolean isDuplicate(SendEventsRequest batch) {

@@ -3,10 +3,13 @@ package dev.tuvalu.ingest.deduplication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.typesafe.config.ConfigFactory;
-import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.proto.LegacyBatch;
+import dev.tuvalu.core.proto.LegacyEventEntry;
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.BatchEncoder;
 import dev.tuvalu.ingest.TestBatches;
+import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
@@ -20,14 +23,19 @@ final class FingerprintIndexTest {
     private final NodeContext context = simulator
             .startProcess("ingest", ConfigFactory.defaultReference(), 1, _ -> {})
             .getContext();
-    private final StoredBatch batch = BatchEncoder.encodeBatch(context.schema(), TestBatches.createBatch(0));
+    private final AppendBatchRequest batch = BatchEncoder.encodeBatch(context.schema(), TestBatches.createBatch(0));
     private final FingerprintIndex index =
             new FingerprintIndex(context.controlLoop(), () -> HORIZON, PartitionHeader.getDefaultInstance());
 
     @Test
     void recognizesBatchOfFormatVersion1AcrossCheckpointsUntilTheHorizon() {
-        index.addBatches(List.of(
-                batch.toBuilder().clearFingerprintHigh().clearFingerprintLow().build()));
+        index.addBatches(EventEntryCodec.decodeEntry(LegacyEventEntry.newBuilder()
+                .setFormatVersion(1)
+                .addBatches(LegacyBatch.newBuilder()
+                        .setRoutingHashHigh(batch.getRoutingHashHigh())
+                        .setRoutingHashLow(batch.getRoutingHashLow()))
+                .build()
+                .toByteString()));
         FingerprintIndex restored = restoreCheckpoint(restoreCheckpoint(index, 1), 2);
 
         simulator.runFor(HORIZON);
@@ -41,11 +49,11 @@ final class FingerprintIndexTest {
 
     @Test
     void doesNotCompareRoutingHashesWithFingerprints() {
-        index.addBatches(List.of(batch));
+        index.addBatches(List.of(batch.getBatch()));
 
-        assertThat(index.contains(StoredBatch.newBuilder()
-                        .setRoutingHashHigh(batch.getFingerprintHigh())
-                        .setRoutingHashLow(batch.getFingerprintLow())
+        assertThat(index.contains(AppendBatchRequest.newBuilder()
+                        .setRoutingHashHigh(batch.getBatch().getFingerprintHigh())
+                        .setRoutingHashLow(batch.getBatch().getFingerprintLow())
                         .build()))
                 .isFalse();
     }

@@ -6,6 +6,7 @@ import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.storage.ControlRecords;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.EventConsumer;
 import dev.tuvalu.ingest.IngestCluster;
@@ -124,7 +125,7 @@ final class DeletionCompleterTest {
         return consumers.stream()
                 .flatMap(consumer -> consumer.getEntries().stream())
                 .flatMap(entry -> EventEntryCodec.decodeEntry(entry).stream())
-                .map(batch -> EventEntryCodec.decodeOperation(batch.getOperation()))
+                .map(batch -> EventEntryCodec.decodeOperation(ControlRecords.getRowOperation(batch)))
                 .filter(filter)
                 .toList();
     }

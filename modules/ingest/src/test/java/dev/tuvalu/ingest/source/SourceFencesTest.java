@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.core.proto.SourceFence;
 import dev.tuvalu.ingest.BatchEncoder;
 import dev.tuvalu.ingest.TestBatches;
+import dev.tuvalu.ingest.proto.SourceFence;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

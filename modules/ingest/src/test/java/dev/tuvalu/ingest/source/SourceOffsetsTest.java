@@ -8,15 +8,18 @@ import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.RejectedRecord;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.LegacyEventEntry;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.BatchEncoder;
@@ -77,7 +80,7 @@ final class SourceOffsetsTest {
             })
     void refusesABatchWithAReservedSourceName(String name) {
         Schema schema = Schema.fromConfig(ConfigFactory.load());
-        var validator = new RequestValidator(schema, schema.actionLabels()::keySet);
+        var validator = new RequestValidator(schema);
         validator.validateEvents(createBatch("a" + name, 0, 1));
 
         assertThatExceptionOfType(TuvaluException.class)
@@ -136,120 +139,110 @@ final class SourceOffsetsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 30_000})
-    void fencesABatchWithAnExcludedOffsetAfterFailoverFromLogOrCheckpoint(int delayMillis) {
+    void keepsRejectedRecordsUntilTheNextBatchAndTheStateBeyondItAfterFailoverFromLogOrCheckpoint(int delayMillis) {
         startCluster(1);
         Node node = cluster.nodes.getLast();
-        cluster.awaitValue(node.ingest.sendEvents(createExclusion("a", List.of(3L, 7L))));
-        cluster.runForMillis(delayMillis);
-        cluster.failOver(node);
-
-        assertThat(sendRange(node, "a", 0, 3)).isEqualTo(3);
-        SendEventsRequest.Builder batch = createBatch("a", 3, 7).toBuilder();
-        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())))
-                .isEqualTo(TokenResponse.newBuilder()
-                        .setFenced(true)
-                        .setExclusions(TokenResponse.Exclusions.newBuilder().addOffsets(3))
-                        .build());
-        batch.getSourceBuilder().addExcludedOffsets(3);
-        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())).getSourceOffset())
-                .isEqualTo(7);
-        assertThat(cluster.awaitValue(node.ingest.sendEvents(createBatch("a", 7, 9)))
-                        .getExclusions()
-                        .getOffsetsList())
-                .containsExactly(7L);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 30_000})
-    void batchMustListEachChecksumOfAnOffsetAfterFailoverFromLogOrCheckpoint(int delayMillis) {
-        startCluster(1);
-        Node node = cluster.nodes.getLast();
-        for (int checksum : List.of(11, 12)) {
-            SendEventsRequest.Builder exclusion = createExclusion("a", List.of(0L, 1L)).toBuilder();
-            exclusion.getSourceBuilder().addAllExcludedChecksums(List.of(checksum, -checksum));
-            cluster.awaitValue(node.ingest.sendEvents(exclusion.build()));
-        }
-        cluster.runForMillis(delayMillis);
-        cluster.failOver(node);
-
-        SendEventsRequest.Builder batch = createBatch("a", 0, 1).toBuilder();
-        batch.getSourceBuilder().addExcludedOffsets(0).addExcludedChecksums(11);
-        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())).getExclusions())
-                .isEqualTo(TokenResponse.Exclusions.newBuilder()
-                        .addOffsets(0)
-                        .addChecksums(12)
-                        .build());
-        batch.getSourceBuilder().addExcludedOffsets(0).addExcludedChecksums(12);
-        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())).getSourceOffset())
-                .isEqualTo(1);
-        SendEventsRequest.Builder wildcardBatch = createBatch("a", 1, 3).toBuilder();
-        wildcardBatch.getSourceBuilder().addExcludedOffsets(1);
-        assertThat(cluster.awaitValue(node.ingest.sendEvents(wildcardBatch.build()))
-                        .getSourceOffset())
-                .isEqualTo(3);
-    }
-
-    @Test
-    void exclusionWithoutAnEpochKeepsTheStoredOne() {
-        startCluster(1);
-        Node leader = cluster.nodes.getFirst();
-        Source source = createSource("a", 0).setEpoch(4).build();
-        cluster.awaitValue(leader.ingest.updateSources(createUpdate(source).build()));
-
-        cluster.awaitValue(leader.ingest.sendEvents(createExclusion("a", List.of(0L))));
-
-        assertThat(cluster.awaitValue(leader.ingest.listSources()).getSourcesList())
-                .containsExactly(source);
-    }
-
-    @Test
-    void uncommittedExclusionFencesALaterBatchUntilTheSourceIsUpdated() {
-        startCluster(1);
-        Node leader = cluster.nodes.getFirst();
-
-        var _ = leader.ingest.sendEvents(createExclusion("a", List.of(0L)));
-
-        assertThat(cluster.awaitValue(leader.ingest.sendEvents(createBatch("a", 0, 1)))
-                        .getFenced())
+        ByteString state = ByteString.copyFromUtf8("state");
+        SendEventsRequest.Builder batch = createBatch("a", 0, 10).toBuilder();
+        batch.getSourceBuilder()
+                .addRejectedRecords(createRejection(3, 11))
+                .setState(state)
+                .setEpoch(4);
+        cluster.awaitValue(node.ingest.sendEvents(batch.build()));
+        batch.getSourceBuilder().addRejectedRecords(createRejection(4, 12)).setState(ByteString.EMPTY);
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch.build())).getDuplicate())
                 .isTrue();
-        cluster.awaitValue(leader.ingest.updateSources(
-                createUpdate(createSource("a", 0).build()).build()));
-        assertThat(sendRange(leader, "a", 0, 1)).isEqualTo(1);
+        cluster.runForMillis(delayMillis);
+        cluster.failOver(node);
+
+        Source.Builder expected = createSource("a", 10).setState(state).setEpoch(4);
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .containsExactly(expected.clone()
+                        .addRejectedRecords(createRejection(3, 11))
+                        .build());
+        cluster.awaitValue(node.ingest.sendEvents(createEmptyBatch(
+                SourceRange.newBuilder().setName("a").setStartOffset(10).setEndOffset(10))));
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .containsExactly(expected.build());
     }
 
     @Test
-    void refusesOnlyNewExcludedOffsetsAtTheLimit() {
+    void exclusionsOfOlderFormatsAreRejectedRecordsUntilABatchPassesThem() {
+        Fingerprint source = Fingerprint.computeForSource("a");
+        var header = PartitionHeader.newBuilder().setFormatVersion(4);
+        header.addSourceOffsetsBuilder()
+                .setName("a")
+                .setFingerprintHigh(source.high())
+                .setFingerprintLow(source.low())
+                .addAllLegacyRejectedOffsets(List.of(1L, 5L));
+        var entry = LegacyEventEntry.newBuilder().setFormatVersion(7);
+        entry.addBatchesBuilder()
+                .setSourceName("a")
+                .setFingerprintHigh(source.high())
+                .setFingerprintLow(source.low())
+                .setSourceEndOffset(2)
+                .addSourceExcludedOffsets(7)
+                .addSourceExcludedChecksums(11);
+
+        var offsets = new SourceOffsets(
+                FingerprintCheckpointCodec.decodeHeader(header.build().toByteString()));
+        offsets.addBatches(EventEntryCodec.decodeEntry(entry.build().toByteString()));
+
+        assertThat(offsets.listSources().getSources(0).getRejectedRecordsList())
+                .containsExactlyInAnyOrder(createRejection(5, 0), createRejection(7, 11));
+    }
+
+    @Test
+    void pseudoSourcesOfAnOlderHeaderBecomeControlState() {
+        var legacy = PartitionHeader.newBuilder().setFormatVersion(5).setLostFingerprintsSecond(3);
+        legacy.addSourceOffsetsBuilder().setName("#hold/1");
+        legacy.addSourceOffsetsBuilder().setName(SourceNames.LOST_FINGERPRINTS_MARKER);
+
+        assertThat(FingerprintCheckpointCodec.decodeHeader(legacy.build().toByteString()))
+                .isEqualTo(legacy.clearSourceOffsets().addHoldNames("#hold/1").build());
+    }
+
+    @Test
+    void refusesOnlyGrowthAtTheSizeLimitUntilASourceReportsItsRejectedRecords() {
         startCluster(1);
         Node leader = cluster.nodes.getFirst();
-        List<Long> offsets = LongStream.range(1, 1 + ExcludedOffsets.MAX_OFFSET_COUNT / 8)
-                .boxed()
-                .toList();
-        var accepted = LoopFutures.collectValues(IntStream.range(0, 8)
-                .mapToObj(index -> leader.ingest.sendEvents(createExclusion("source-" + index, offsets)))
+        var full = SourceRange.newBuilder().setEndOffset(Limits.MAX_EVENTS);
+        LongStream.range(0, Limits.MAX_EVENTS).forEach(offset -> full.addRejectedRecords(createRejection(offset, 1)));
+        // Each has 533 kB, so the last one reaches the limit of 8 MiB.
+        var accepted = LoopFutures.collectValues(IntStream.range(0, 16)
+                .mapToObj(index -> leader.ingest.sendEvents(createEmptyBatch(full.setName("source-" + index))))
                 .toList());
-        SendEventsRequest further = createExclusion("new", List.of(0L));
+        SendEventsRequest further = createEmptyBatch(full.setName("new"));
 
-        assertThat(cluster.awaitFailure(leader.ingest.sendEvents(further))).hasMessageContaining("excluded offsets");
+        assertThat(cluster.awaitFailure(leader.ingest.sendEvents(further))).hasMessageContaining("rejected records");
         cluster.awaitValue(accepted);
-        cluster.awaitValue(leader.ingest.sendEvents(createExclusion("source-0", offsets)));
-        SendEventsRequest.Builder skip = createExclusion("source-0", List.of()).toBuilder();
-        skip.getSourceBuilder().setEndOffset(2);
-        cluster.awaitValue(leader.ingest.sendEvents(skip.build()));
-        cluster.awaitValue(leader.ingest.sendEvents(further));
+        assertThat(sendRange(leader, "other", 0, 1)).isEqualTo(1);
+        assertThat(cluster.awaitFailure(leader.ingest.sendEvents(further)).getCode())
+                .isEqualTo(ErrorCode.OVERLOADED);
+        sendRange(leader, "source-0", Limits.MAX_EVENTS, Limits.MAX_EVENTS + 1);
+        assertThat(cluster.awaitValue(leader.ingest.sendEvents(further)).getSourceOffset())
+                .isEqualTo(Limits.MAX_EVENTS);
     }
 
     @Test
-    void refusesAnUnknownActionWithTheErrorThatConsumersRetry() {
+    void refusesAnUnknownActionWithTheErrorThatConsumersRetryUnlessItsRangeIsSaved() {
         startCluster(1);
+        Node node = cluster.nodes.getFirst();
         SendEventsRequest batch =
                 createBatch("a", 0, 1).toBuilder().setActionNames(0, "buy").build();
-        Schema schema = Schema.fromConfig(ConfigFactory.load());
+        new RequestValidator(Schema.fromConfig(ConfigFactory.load())).validateEvents(batch);
 
-        assertThat(cluster.awaitFailure(cluster.nodes.getFirst().ingest.sendEvents(batch)))
-                .matches(ErrorMessages::isUnknownActionError);
-        assertThatExceptionOfType(TuvaluException.class)
-                .isThrownBy(() -> new RequestValidator(schema, schema.actionLabels()::keySet).validateEvents(batch))
-                .matches(ErrorMessages::isUnknownActionError);
+        assertThat(cluster.awaitFailure(node.ingest.sendEvents(batch)))
+                .matches(ErrorMessages::isUnknownActionError)
+                .hasMessageContaining("events[0].action: \"buy\" is not one of");
+        assertThat(cluster.awaitFailure(node.ingest.sendEvents(batch.toBuilder()
+                        .setActionNames(0, "view")
+                        .addActionNames("buy")
+                        .build())))
+                .hasMessageContaining("action_names[1]: \"buy\"");
+        sendRange(node, "a", 0, 1);
+        assertThat(cluster.awaitValue(node.ingest.sendEvents(batch)).getSourceOffset())
+                .isEqualTo(1);
     }
 
     @Test
@@ -286,7 +279,8 @@ final class SourceOffsetsTest {
 
         Map.of("a", 5L, "b", 9L).forEach((name, expectedOffset) -> {
             Fingerprint fingerprint = BatchEncoder.getFingerprint(
-                    BatchEncoder.encodeBatch(Schema.fromConfig(ConfigFactory.load()), createBatch(name, 0, 1)));
+                    BatchEncoder.encodeBatch(Schema.fromConfig(ConfigFactory.load()), createBatch(name, 0, 1))
+                            .getBatch());
             assertThat(reloaded.getOffset(fingerprint)).isEqualTo(expectedOffset);
             assertThat(listed.get(Fingerprint.computeForSource(name)).getOffset())
                     .isEqualTo(expectedOffset);
@@ -377,7 +371,9 @@ final class SourceOffsetsTest {
         long endOffset = sendRange(cluster.nodes.getLast(), "a", 0, 1);
         List<Long> loggedOffsets = consumer.getEntries().stream()
                 .flatMap(entry -> EventEntryCodec.decodeEntry(entry).stream())
-                .flatMap(batch -> LongStream.range(batch.getSourceStartOffset(), batch.getSourceEndOffset())
+                .flatMap(batch -> LongStream.range(
+                                batch.getSource().getStartOffset(),
+                                batch.getSource().getEndOffset())
                         .boxed())
                 .toList();
         assertThat(loggedOffsets)
@@ -415,9 +411,14 @@ final class SourceOffsetsTest {
                 .getSourceOffset();
     }
 
-    private static SendEventsRequest createExclusion(String source, List<Long> offsets) {
-        return TestBatches.createBatch(0, 0).toBuilder()
-                .setSource(SourceRange.newBuilder().setName(source).addAllExcludedOffsets(offsets))
+    private static SendEventsRequest createEmptyBatch(SourceRange.Builder range) {
+        return TestBatches.createBatch(0, 0).toBuilder().setSource(range).build();
+    }
+
+    private static RejectedRecord createRejection(long offset, int checksum) {
+        return RejectedRecord.newBuilder()
+                .setOffset(offset)
+                .setChecksum(checksum)
                 .build();
     }
 

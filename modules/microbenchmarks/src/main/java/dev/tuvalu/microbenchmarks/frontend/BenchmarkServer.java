@@ -95,11 +95,6 @@ final class BenchmarkServer implements ScoringService, IngestService {
     }
 
     @Override
-    public Set<String> getActionNames() {
-        return ACTION_NAMES;
-    }
-
-    @Override
     public CompletableFuture<TokenResponse> deleteRows(DeleteRowsRequest request) {
         return createBarrier();
     }

@@ -25,18 +25,18 @@ final class SourceGaps {
     }
 
     void addBatch(StoredBatch batch) {
-        ByteString name = batch.getSourceNameBytes();
+        ByteString name = batch.getSource().getNameBytes();
         Progress previous = progressByName.getOrDefault(name, new Progress(0, 0));
-        progressByName.put(name, new Progress(batch.getSourceEndOffset(), lostEntryCount));
+        progressByName.put(name, new Progress(batch.getSource().getEndOffset(), lostEntryCount));
         if (!name.isEmpty()
                 && previous.lostEntryCount() < lostEntryCount
-                && previous.endOffset() < batch.getSourceStartOffset()) {
+                && previous.endOffset() < batch.getSource().getStartOffset()) {
             findings.add(new Finding(
                     "POSSIBLY LOST: records of source \"%s\" from %s to offset %d."
                             .formatted(
                                     TextFormat.escapeBytes(name),
                                     previous.endOffset() == 0 ? "an unknown offset" : "offset " + previous.endOffset(),
-                                    batch.getSourceStartOffset() - 1),
+                                    batch.getSource().getStartOffset() - 1),
                     Loss.EVENTS));
         }
     }

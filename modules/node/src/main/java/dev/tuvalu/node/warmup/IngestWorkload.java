@@ -15,22 +15,16 @@ import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.BatchEncoder;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Hashes and encodes batches as an ingest node does, and discards them. It refuses every other call. */
 record IngestWorkload(Schema schema) implements IngestService {
     @Override
     public CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {
-        StoredBatch batch = BatchEncoder.encodeBatch(schema, request);
+        StoredBatch batch = BatchEncoder.encodeBatch(schema, request).getBatch();
         Token token = Token.of(0, EventEntryCodec.encodeEntry(List.of(batch)).size());
         return CompletableFuture.completedFuture(
                 TokenResponse.newBuilder().setToken(token.encode()).build());
-    }
-
-    @Override
-    public Set<String> getActionNames() {
-        return schema.actionLabels().keySet();
     }
 
     @Override

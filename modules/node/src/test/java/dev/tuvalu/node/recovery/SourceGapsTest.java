@@ -2,6 +2,7 @@ package dev.tuvalu.node.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.core.proto.StoredBatch;
 import org.junit.jupiter.api.Test;
 
@@ -28,9 +29,10 @@ class SourceGapsTest {
 
     private void addBatch(String name, long startOffset, long endOffset) {
         gaps.addBatch(StoredBatch.newBuilder()
-                .setSourceName(name)
-                .setSourceStartOffset(startOffset)
-                .setSourceEndOffset(endOffset)
+                .setSource(SourceRange.newBuilder()
+                        .setName(name)
+                        .setStartOffset(startOffset)
+                        .setEndOffset(endOffset))
                 .build());
     }
 }

@@ -18,7 +18,7 @@ public record CommittedBatch(
         EventBatch events,
         RowOperation operation) {
     public boolean hasSource() {
-        return !stored.getSourceName().isEmpty();
+        return !stored.getSource().getName().isEmpty();
     }
 
     /** Returns the distinct rows of each event, one event after the other. */

@@ -9,6 +9,7 @@ import dev.tuvalu.api.Token;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.storage.ControlRecords;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.shard.LogPosition;
 import java.util.ArrayList;
@@ -74,9 +75,9 @@ public final class EventHistory {
             events.addAll(stored);
             // One fingerprint is stored for all batches of a source, each in another entry, and for an update in all
             // partitions.
-            long copyIndex = stored.hasSourceUpdate()
+            long copyIndex = stored.hasSourceUpdate() || stored.hasHoldUpdate() || stored.hasFingerprintLossAcceptance()
                     ? partition
-                    : stored.getSourceName().isEmpty() ? 0 : entries.size();
+                    : stored.getSource().getName().isEmpty() ? 0 : entries.size();
             var fingerprint = new Fingerprint(stored.getFingerprintHigh(), stored.getFingerprintLow() + copyIndex);
             entry.add(new CommittedBatch(
                     fingerprint,
@@ -84,7 +85,7 @@ public final class EventHistory {
                     entries.size() + 1L,
                     stored,
                     events,
-                    EventEntryCodec.decodeOperation(stored.getOperation())));
+                    EventEntryCodec.decodeOperation(ControlRecords.getRowOperation(stored))));
             if (entry.getLast().hasSource()) {
                 sourceToken =
                         sourceToken.merge(Token.of(partition, entry.getLast().endOffset()));

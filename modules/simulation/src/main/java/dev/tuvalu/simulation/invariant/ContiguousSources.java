@@ -31,15 +31,15 @@ final class ContiguousSources implements Invariant {
     public void checkBatch(CommittedBatch batch) {
         StoredBatch stored = batch.stored();
         if (batch.hasSource()) {
-            String name = stored.getSourceName();
+            String name = stored.getSource().getName();
             long expectedOffset = getChanges(name).getLast().offset();
             verify(
-                    stored.getSourceStartOffset() == expectedOffset,
+                    stored.getSource().getStartOffset() == expectedOffset,
                     "A batch of source=%s has startOffset=%s; expected %s",
                     name,
-                    stored.getSourceStartOffset(),
+                    stored.getSource().getStartOffset(),
                     expectedOffset);
-            setOffset(batch, name, stored.getSourceEndOffset());
+            setOffset(batch, name, stored.getSource().getEndOffset());
         }
         stored.getSourceUpdate()
                 .getSourcesList()

@@ -7,6 +7,7 @@ import dev.tuvalu.core.cluster.StreamClient;
 import dev.tuvalu.core.proto.EventMessage;
 import dev.tuvalu.core.proto.EventRequest;
 import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.core.storage.ControlRecords;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -26,7 +27,7 @@ final class EventFeed {
             List<StoredBatch> batches, int eventCount, Token predecessors, int sizeBytes, long arrivalNanos) {
         /** Returns the serialized row operation, which is empty in any other entry. */
         ByteString getOperation() {
-            return batches.isEmpty() ? ByteString.EMPTY : batches.getFirst().getOperation();
+            return batches.isEmpty() ? ByteString.EMPTY : ControlRecords.getRowOperation(batches.getFirst());
         }
 
         /** Returns whether a range must start here, because its predecessors may wait for the preceding entries. */
@@ -120,8 +121,9 @@ final class EventFeed {
     private static Token mergePredecessors(List<StoredBatch> batches) {
         Token predecessors = Token.EMPTY;
         for (StoredBatch batch : batches) {
-            if (batch.getAfterOffsetsCount() > 0) {
-                predecessors = predecessors.merge(Token.ofOffsets(Longs.toArray(batch.getAfterOffsetsList())));
+            List<Long> afterOffsets = ControlRecords.listAfterOffsets(batch);
+            if (!afterOffsets.isEmpty()) {
+                predecessors = predecessors.merge(Token.ofOffsets(Longs.toArray(afterOffsets)));
             }
         }
         return predecessors;

@@ -1,0 +1,64 @@
+package dev.tuvalu.kafka;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.RejectedRecord;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.kafka.DeadLetterWriter.InvalidRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * The records of one batch, classified by what the cluster stores for their source. Further copies of dead letters are in neither list.
+ *
+ * @param candidates the records that are trained if they are valid
+ * @param rejectedEarlier the records that may have a dead letter already, because of an upgrade or a repair
+ * @param state the source's state after the batch, if the batch changes it
+ */
+record BatchRecords(
+        List<ConsumerRecord<byte[], byte[]>> candidates,
+        List<InvalidRecord> rejectedEarlier,
+        int copyCount,
+        Optional<ByteString> state) {
+    static BatchRecords classifyRecords(Source stored, List<ConsumerRecord<byte[], byte[]>> records) {
+        Set<RejectedRecord> rejections = Set.copyOf(stored.getRejectedRecordsList());
+        var candidates = new ArrayList<ConsumerRecord<byte[], byte[]>>(records.size());
+        var rejectedEarlier = new ArrayList<InvalidRecord>();
+        DeadLetterIndex index = null;
+        int copyCount = 0;
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            // A dead letter that was too large has no value, and must not replace a later copy that has one.
+            Optional<DeadLetterId> id = record.value() == null ? Optional.empty() : DeadLetterId.findId(record);
+            if (id.isPresent()) {
+                if (index == null) {
+                    index = new DeadLetterIndex(stored.getState());
+                }
+                if (!index.addId(id.get())) {
+                    copyCount++;
+                    continue;
+                }
+            }
+            if (RejectedRecords.isRejected(record, rejections)) {
+                rejectedEarlier.add(new InvalidRecord(record, RejectedRecords.EARLIER_ERROR));
+            } else {
+                candidates.add(record);
+            }
+        }
+        return new BatchRecords(
+                candidates,
+                rejectedEarlier,
+                copyCount,
+                Optional.ofNullable(index).map(DeadLetterIndex::encodeState));
+    }
+
+    /** Returns all records that need a dead letter, by ascending offset. */
+    List<InvalidRecord> listRejectedRecords(DecodedRecords decodedCandidates) {
+        return Stream.concat(rejectedEarlier.stream(), decodedCandidates.invalidRecords().stream())
+                .sorted(Comparator.comparingLong(invalid -> invalid.original().offset()))
+                .toList();
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tuvalu.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+
+/**
+ * The identity of a dead letter, which all of its copies share.
+ *
+ * @param version distinguishes the records with one offset: the original's timestamp, which is later after a truncation, or 0 if
+ *     that is unknown. For an unordered origin it is a checksum, so that each correction of a record is a new one.
+ */
+record DeadLetterId(Origin origin, long offset, long version) {
+    static final String TOPIC_HEADER = "tuvalu.topic";
+    static final String PARTITION_HEADER = "tuvalu.partition";
+    static final String OFFSET_HEADER = "tuvalu.offset";
+    static final String DESTINATION_HEADER = "tuvalu.dead_letter_topic";
+
+    /** The copy's own timestamp is new, because retention would delete a copy with an old one early. */
+    static final String TIMESTAMP_HEADER = "tuvalu.timestamp";
+
+    private static final String DEFAULT_TOPIC_SUFFIX = ".invalid";
+
+    /** {@code depth} counts the {@link DeadLetterWriter}s between that partition and the consumed one. It is 0 if another producer follows them. */
+    record Origin(String topic, int partition, int depth) {
+        boolean isOrdered() {
+            return depth > 0;
+        }
+    }
+
+    /** Returns nothing unless {@code record} has the headers of a dead letter. Each writer appends its own. */
+    static Optional<DeadLetterId> findId(ConsumerRecord<byte[], byte[]> record) {
+        if (record.headers().lastHeader(OFFSET_HEADER) == null) {
+            return Optional.empty();
+        }
+        List<String> topics = listHeadersFromLast(record, TOPIC_HEADER);
+        List<String> partitions = listHeadersFromLast(record, PARTITION_HEADER);
+        List<String> offsets = listHeadersFromLast(record, OFFSET_HEADER);
+        int writerCount = Ints.min(topics.size(), partitions.size(), offsets.size());
+        if (writerCount == 0) {
+            return Optional.empty();
+        }
+        // An older release has passed each copy on, so only the earliest writer's headers are common to them.
+        int index = 0;
+        while (index + 1 < writerCount && topics.get(index).equals(topics.get(index + 1) + DEFAULT_TOPIC_SUFFIX)) {
+            index++;
+        }
+        Integer partition = Ints.tryParse(partitions.get(index));
+        Long offset = Longs.tryParse(offsets.get(index));
+        if (partition == null || offset == null || offset < 0) {
+            return Optional.empty();
+        }
+        // An older release has not named the destination.
+        boolean isOrdered = record.topic()
+                .equals(Iterables.getFirst(
+                        listHeadersFromLast(record, DESTINATION_HEADER), topics.getFirst() + DEFAULT_TOPIC_SUFFIX));
+        long timestamp = findOriginalTimestamp(record).orElse(0L);
+        return Optional.of(new DeadLetterId(
+                new Origin(topics.get(index), partition, isOrdered ? index + 1 : 0),
+                offset,
+                isOrdered ? timestamp : RejectedRecords.computeChecksum(timestamp, record.value())));
+    }
+
+    /** Returns nothing unless {@code record} has the timestamp header of a dead letter. */
+    static Optional<Long> findOriginalTimestamp(ConsumerRecord<byte[], byte[]> record) {
+        return Optional.ofNullable(record.headers().lastHeader(TIMESTAMP_HEADER))
+                .map(DeadLetterId::decodeText)
+                .map(Longs::tryParse);
+    }
+
+    private static List<String> listHeadersFromLast(ConsumerRecord<byte[], byte[]> record, String name) {
+        return Streams.stream(record.headers().headers(name))
+                .map(DeadLetterId::decodeText)
+                .toList()
+                .reversed();
+    }
+
+    private static String decodeText(Header header) {
+        return header.value() == null ? "" : new String(header.value(), UTF_8);
+    }
+}

@@ -1,0 +1,136 @@
+package dev.tuvalu.kafka;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tuvalu.api.Limits;
+import dev.tuvalu.kafka.DeadLetterId.Origin;
+import dev.tuvalu.kafka.proto.ConsumerState;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.apache.kafka.common.KafkaException;
+
+/**
+ * The dead letters that one partition has had, in bounded space. Per origin it lists the latest ones, and represents the earlier
+ * ones by their highest offset and version. That is exact, because the {@link DeadLetterWriter} reorders first copies by less than
+ * the length of that list. Of an unordered origin it knows only the listed ones. Not thread-safe.
+ */
+final class DeadLetterIndex {
+    /** Shared by the origins. Up to this distance, the order of the records does not matter. */
+    static final int LISTED_ID_COUNT = 4096;
+
+    /** Two writers of one origin can divide its records into different chunks. */
+    private static final int MAX_DISORDER_PER_DEPTH = 2 * DeadLetterWriter.MAX_WRITES_IN_FLIGHT;
+
+    private static final int FORMAT_VERSION = 1;
+
+    private record Position(long offset, long version) {}
+
+    private static final class Window {
+        private final Set<Position> latest = new LinkedHashSet<>();
+        private Position floor = new Position(-1, -1);
+
+        /** A later version at an offset below the floor is that of a log which was truncated or created again. */
+        boolean addPosition(Position position, boolean isOrdered) {
+            boolean isBelowFloor =
+                    isOrdered && position.offset() <= floor.offset() && position.version() <= floor.version();
+            return !isBelowFloor && !latest.contains(new Position(position.offset(), 0)) && latest.add(position);
+        }
+
+        /** Moves positions below the floor by ascending offset, which is their order apart from {@code maxDisorder} neighbors. */
+        void limitSize(long maxSize, long maxDisorder) {
+            while (latest.size() > Math.max(maxSize, maxDisorder)) {
+                Position lowest = latest.stream()
+                        .limit(maxDisorder)
+                        .min(Comparator.comparingLong(Position::offset))
+                        .orElseThrow();
+                latest.remove(lowest);
+                floor = new Position(lowest.offset(), Math.max(lowest.version(), floor.version()));
+            }
+        }
+    }
+
+    private final SequencedMap<Origin, Window> windows = new LinkedHashMap<>();
+
+    /** {@code state} is empty, or a result of {@link #encodeState}. */
+    DeadLetterIndex(ByteString state) {
+        for (ConsumerState.Origin origin : parseState(state).getOriginsList()) {
+            var window = new Window();
+            window.floor = new Position(origin.getFloorOffset(), origin.getFloorVersion());
+            var position = new Position(0, 0);
+            for (int index = 0; index < origin.getOffsetDeltasCount(); index++) {
+                position = new Position(
+                        position.offset() + origin.getOffsetDeltas(index),
+                        position.version() + origin.getVersionDeltas(index));
+                window.latest.add(position);
+            }
+            windows.put(new Origin(origin.getTopic(), origin.getPartition(), origin.getDepth()), window);
+        }
+    }
+
+    /** Returns false for a further copy. */
+    boolean addId(DeadLetterId id) {
+        Window window = Objects.requireNonNullElseGet(windows.get(id.origin()), Window::new);
+        windows.putLast(id.origin(), window);
+        return window.addPosition(
+                new Position(id.offset(), id.version()), id.origin().isOrdered());
+    }
+
+    /** Omits the least recently read origins beyond the size limit of a source's state. */
+    ByteString encodeState() {
+        var origins = new ArrayDeque<ConsumerState.Origin>();
+        long sizeBytes = CodedOutputStream.computeUInt32Size(ConsumerState.FORMAT_VERSION_FIELD_NUMBER, FORMAT_VERSION);
+        for (var entry : windows.reversed().entrySet()) {
+            entry.getValue()
+                    .limitSize(
+                            LISTED_ID_COUNT / windows.size(),
+                            (long) MAX_DISORDER_PER_DEPTH
+                                    * Math.max(1, entry.getKey().depth()));
+            ConsumerState.Origin origin = encodeOrigin(entry.getKey(), entry.getValue());
+            int originBytes = CodedOutputStream.computeMessageSize(ConsumerState.ORIGINS_FIELD_NUMBER, origin);
+            if (sizeBytes + originBytes <= Limits.MAX_SOURCE_STATE_BYTES) {
+                sizeBytes += originBytes;
+                origins.addFirst(origin);
+            }
+        }
+        return ConsumerState.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .addAllOrigins(origins)
+                .build()
+                .toByteString();
+    }
+
+    private static ConsumerState.Origin encodeOrigin(Origin origin, Window window) {
+        var encoded = ConsumerState.Origin.newBuilder()
+                .setTopic(origin.topic())
+                .setPartition(origin.partition())
+                .setDepth(origin.depth())
+                .setFloorOffset(window.floor.offset())
+                .setFloorVersion(window.floor.version());
+        var previous = new Position(0, 0);
+        for (Position position : window.latest) {
+            encoded.addOffsetDeltas(position.offset() - previous.offset())
+                    .addVersionDeltas(position.version() - previous.version());
+            previous = position;
+        }
+        return encoded.build();
+    }
+
+    private static ConsumerState parseState(ByteString bytes) {
+        try {
+            ConsumerState state = ConsumerState.parseFrom(bytes);
+            if (state.getFormatVersion() > FORMAT_VERSION) {
+                throw new KafkaException("The source's state has format version %d; expected at most %d"
+                        .formatted(state.getFormatVersion(), FORMAT_VERSION));
+            }
+            return state;
+        } catch (InvalidProtocolBufferException error) {
+            throw new KafkaException("The source's state is not that of \"tuvalu consume\"", error);
+        }
+    }
+}
