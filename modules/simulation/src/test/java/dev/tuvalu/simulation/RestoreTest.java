@@ -26,6 +26,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore is complete, or visibly incomplete. */
 class RestoreTest {
+    private static final ModelRestorer.Options EVICTING_OPTIONS =
+            new ModelRestorer.Options(true, false, false, List.of());
+
     @TempDir
     Path directory;
 
@@ -133,13 +136,47 @@ class RestoreTest {
                 .hasMessageContainingAll("rows for shard", "holds 250");
         assertThat(Snapshot.openSnapshot(target.takeSnapshot()).getRowCount()).isZero();
 
-        SimulatedModel model = target.createModel();
-        model.beforeOperation = operation -> assertThat(operation.getExceedsCapacity() || !operation.hasWrittenRows())
-                .isTrue();
-        ModelRestorer.Result result =
-                target.restoreSnapshot(snapshot, model, new ModelRestorer.Options(true, false, false, List.of()));
+        ModelRestorer.Result result = target.restoreSnapshot(snapshot, target.createModel(), EVICTING_OPTIONS);
         assertThat(result.excessCount()).isPositive();
         assertThat(target.readRows()).hasSize((int) result.restoredCount());
+    }
+
+    /** The restore takes much longer than the training that orders the snapshot's rows. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "table.max_rows=3000",
+                "table.max_memory=200000",
+                "table.max_memory=200000, table.max_disk=500KiB"
+            })
+    void oversizedRestoreKeepsTheMostRecentRowsOfEveryShard(String limits) throws IOException {
+        var source = new LifecycleFixture(directory, "cluster.shards=2");
+        for (long id = 0; id < 6000; id += 250) {
+            source.scenario.trainRange(id, id + 250);
+            source.scenario.simulator.runFor(Duration.ofSeconds(1));
+        }
+        Path snapshot = source.takeSnapshot();
+        var target = new LifecycleFixture(directory, "cluster.shards=2", limits);
+        long capacity = target.scenario
+                .cluster
+                .getNode("trainer-0")
+                .getAdmin()
+                .getStatus()
+                .getRowCapacity();
+        SimulatedModel model = target.createModel();
+        model.beforeOperation = _ -> target.scenario.simulator.runFor(Duration.ofSeconds(10));
+
+        ModelRestorer.Result result = target.restoreSnapshot(snapshot, model, EVICTING_OPTIONS);
+
+        assertThat(result).isEqualTo(new ModelRestorer.Result(capacity, 0, 24_000 - capacity, true));
+        // Each ID has four rows, and the IDs of one batch are equally idle.
+        long cutoffId = 6000 - capacity / 4;
+        assertThat(target.readRows().keySet())
+                .hasSize((int) capacity)
+                .allMatch(key -> key.id() >= cutoffId / 250 * 250 - 250)
+                .filteredOn(key -> key.id() >= cutoffId / 250 * 250 + 500)
+                .hasSize((int) (4 * (6000 - cutoffId / 250 * 250 - 500)));
+        target.scenario.verifyConvergence();
     }
 
     @Test

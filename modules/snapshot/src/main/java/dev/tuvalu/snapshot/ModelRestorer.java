@@ -23,7 +23,7 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
- * One restore. It checks everything that it can before its first change, and then:
+ * One restore. Before its first change it checks everything that it can, and selects the rows that fit. It then:
  *
  * <ol>
  *   <li>begins, which supersedes any incomplete restore, and waits until the verdict says so;
@@ -70,10 +70,11 @@ public final class ModelRestorer {
     private final long restoreId;
     private final RestorePlan plan;
     private final RestoreDeletions deletions;
-    private boolean exceedsCapacity;
+    private RowSelection selection = RowSelection.ALL_ROWS;
     private String beginToken = "";
     private long sentOperationCount;
     private long sentRowCount;
+    private long unselectedRowCount;
 
     public ModelRestorer(ClusterModel cluster, Snapshot snapshot, Options options, RandomGenerator random) {
         checkArgument(
@@ -95,7 +96,8 @@ public final class ModelRestorer {
         SourceList initialSources;
         try {
             cluster.waitUntilVisible();
-            exceedsCapacity = countExcessRows(cluster.readLifecycle()) > 0 && allowEviction;
+            ModelLifecycle lifecycle = cluster.readLifecycle();
+            selection = createCapacity(lifecycle).selectRows(lifecycle, allowEviction);
             initialSources = cluster.listSources();
         } catch (TuvaluException error) {
             throw new IOException(error.getMessage() + ". The model is unchanged", error);
@@ -144,9 +146,13 @@ public final class ModelRestorer {
                     operation -> operation.toBuilder().clearReplacedRange().setAllowEviction(true));
         }
         // The capacity may have fallen since the first check.
-        long excessCount = sweep.hasReachedCapacity() ? countExcessRows(sweep.lifecycle()) : 0;
+        long excessCount = Math.max(
+                unselectedRowCount,
+                sweep.hasReachedCapacity()
+                        ? createCapacity(sweep.lifecycle()).countExcessRows(sweep.lifecycle(), allowEviction)
+                        : 0);
         checkArgument(
-                sweep.omittedCount() <= excessCount,
+                sweep.omittedCount() <= excessCount - unselectedRowCount,
                 "%s rows did not fit, because the row capacity fell",
                 sweep.omittedCount());
         deletions.checkCompleteness(sweep.lifecycle());
@@ -154,18 +160,22 @@ public final class ModelRestorer {
                 snapshot.getRowCount() - sweep.deletedCount() - excessCount,
                 sweep.deletedCount(),
                 excessCount,
-                sweep.hasReachedCapacity());
+                excessCount > 0 || sweep.hasReachedCapacity());
     }
 
     private Sweep writeRows(ModelLifecycle before, Function<RowOperation, RowOperation.Builder> prepareOperation)
             throws IOException {
         DeletionSet deleted = deletions.selectLaterDeletions(before);
         sentRowCount = 0;
+        unselectedRowCount = 0;
         for (UnaryOperator<RowOperation> pass : plan.listPasses()) {
             snapshot.readOperations("Restoring", operation -> {
                 RowOperation retained = deleted.removeDeletedRows(plan.getTargetSchema(), pass.apply(operation));
-                sentRowCount += RowOperations.countWrittenRows(retained);
-                sendOperation(prepareOperation.apply(retained).setExceedsCapacity(exceedsCapacity));
+                RowOperation selected = selection.removeUnselectedRows(plan.getTargetSchema(), retained);
+                sentRowCount += RowOperations.countWrittenRows(selected);
+                unselectedRowCount +=
+                        RowOperations.countWrittenRows(retained) - RowOperations.countWrittenRows(selected);
+                sendOperation(prepareOperation.apply(selected));
                 if (++sentOperationCount % OPERATIONS_PER_SUPERSESSION_CHECK == 0 && isSuperseded()) {
                     throw createSupersessionError();
                 }
@@ -180,7 +190,10 @@ public final class ModelRestorer {
         }
         return new Sweep(
                 after,
-                snapshot.getRowCount() - sentRowCount + after.countSince(before, OperationState::getSkippedRowCount),
+                snapshot.getRowCount()
+                        - sentRowCount
+                        - unselectedRowCount
+                        + after.countSince(before, OperationState::getSkippedRowCount),
                 after.countSince(before, OperationState::getOmittedRowCount),
                 after.countSince(before, OperationState::getEvictedRowCount));
     }
@@ -239,9 +252,8 @@ public final class ModelRestorer {
                 () -> !cluster.reportsIncompleteRestore() || isSuperseded());
     }
 
-    private long countExcessRows(ModelLifecycle lifecycle) throws IOException {
-        return new RestoreCapacity(snapshot, plan, deletions.selectLaterDeletions(lifecycle))
-                .countExcessRows(lifecycle, allowEviction);
+    private RestoreCapacity createCapacity(ModelLifecycle lifecycle) {
+        return new RestoreCapacity(snapshot, plan, deletions.selectLaterDeletions(lifecycle));
     }
 
     private void sendOperation(RowOperation.Builder operation) {

@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
 import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.RowValues;
 import dev.tuvalu.api.v1.ShardLifecycle;
 import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowOperations;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 
 /** Compares the rows that a restore writes with each shard's row limit. */
@@ -21,9 +24,7 @@ record RestoreCapacity(Snapshot snapshot, RestorePlan plan, DeletionSet deletion
      * the same keys and at least that limit accepts them, because the source had evicted as many by the snapshot's end.
      */
     long countExcessRows(ModelLifecycle cluster, boolean allowEviction) throws IOException {
-        long[] limits = cluster.streamSparseShards()
-                .mapToLong(ShardLifecycle::getRowLimit)
-                .toArray();
+        long[] limits = listLimits(cluster);
         if (snapshot.getRowCount() <= Longs.min(limits) && !cluster.hasGrowthLimit()) {
             return 0;
         }
@@ -51,19 +52,58 @@ record RestoreCapacity(Snapshot snapshot, RestorePlan plan, DeletionSet deletion
         return excessCount;
     }
 
+    /** Returns the rows to restore, after the checks of {@link #countExcessRows}. */
+    RowSelection selectRows(ModelLifecycle cluster, boolean allowEviction) throws IOException {
+        if (countExcessRows(cluster, allowEviction) == 0) {
+            return RowSelection.ALL_ROWS;
+        }
+        List<RankCutoffSearch> searches = Arrays.stream(listLimits(cluster))
+                .mapToObj(RankCutoffSearch::new)
+                .toList();
+        boolean isFinished;
+        do {
+            readRows("Selecting", (rows, keys) -> {
+                for (int index = 0; index < keys.getSize(); index++) {
+                    searches.get(keys.getShard(index, searches.size()))
+                            .addRank(RowSelection.computeRank(rows, keys, index));
+                }
+            });
+            isFinished = true;
+            for (RankCutoffSearch search : searches) {
+                isFinished &= search.finishPass();
+            }
+        } while (!isFinished);
+        return new RowSelection(
+                searches.stream().map(RankCutoffSearch::getCutoff).toList());
+    }
+
+    private static long[] listLimits(ModelLifecycle cluster) {
+        return cluster.streamSparseShards()
+                .mapToLong(ShardLifecycle::getRowLimit)
+                .toArray();
+    }
+
+    /** Passes on the rows that are not deleted, with the cluster's feature IDs. The calls of {@code consumer} do not overlap. */
+    private void readRows(String taskName, BiConsumer<RowValues, KeyBatch> consumer) throws IOException {
+        var lock = new Object();
+        snapshot.readOperationsConcurrently(taskName, operation -> {
+            for (UnaryOperator<RowOperation> pass : plan.listPasses()) {
+                RowValues rows = deletions
+                        .removeDeletedRows(plan.getTargetSchema(), pass.apply(operation))
+                        .getWrittenRows();
+                KeyBatch keys = RowOperations.decodeKeys(rows.getKeys());
+                synchronized (lock) {
+                    consumer.accept(rows, keys);
+                }
+            }
+        });
+    }
+
     private long[] countRowsByShard(int shardCount) throws IOException {
         var rowCounts = new long[shardCount];
-        snapshot.readOperationsConcurrently("Counting", operation -> {
-            for (UnaryOperator<RowOperation> pass : plan.listPasses()) {
-                KeyBatch keys = RowOperations.decodeKeys(deletions
-                        .removeDeletedRows(plan.getTargetSchema(), pass.apply(operation))
-                        .getWrittenRows()
-                        .getKeys());
-                synchronized (rowCounts) {
-                    for (int index = 0; index < keys.getSize(); index++) {
-                        rowCounts[keys.getShard(index, shardCount)]++;
-                    }
-                }
+        readRows("Counting", (_, keys) -> {
+            for (int index = 0; index < keys.getSize(); index++) {
+                rowCounts[keys.getShard(index, shardCount)]++;
             }
         });
         return rowCounts;

@@ -4,15 +4,23 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.tuvalu.table.dormant.RowShape;
 import dev.tuvalu.table.memory.RowFormat;
-import dev.tuvalu.table.memory.RowPages;
 import dev.tuvalu.table.memory.Segment;
 import dev.tuvalu.table.memory.SegmentIndex;
 
 /**
- * The shape of a table. Copies of a shard may differ only in {@code hasOptimizerState}, which is true on trainers and
- * adds the optimizer state, the event count and the update time to each row.
+ * The shape of a table. Copies of a shard may differ only in the last two components.
+ *
+ * @param hasOptimizerState true on trainers; adds the optimizer state, the event count and the update time to each row
+ * @param rowsPerPage the unit in which a segment allocates memory; no position or format depends on it
  */
-public record TableLayout(int dimension, int featureCount, int segmentCount, boolean hasOptimizerState) {
+public record TableLayout(
+        int dimension, int featureCount, int segmentCount, boolean hasOptimizerState, int rowsPerPage) {
+    /** Capacities are computed for this page size, and so hold for every smaller one. */
+    public static final int MAX_ROWS_PER_PAGE = 128;
+
+    /** Within the spare rows of a segment at the lowest row capacity. */
+    public static final int MIN_ROWS_PER_PAGE = 32;
+
     public static final int MAX_DIMENSION = 1024;
     private static final int MAX_FEATURE_COUNT = 127;
     private static final int MAX_SEGMENT_COUNT = 1 << SegmentIndex.SEGMENT_HASH_BITS;
@@ -37,6 +45,10 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
         checkSegmentCount(segmentCount);
     }
 
+    public TableLayout(int dimension, int featureCount, int segmentCount, boolean hasOptimizerState) {
+        this(dimension, featureCount, segmentCount, hasOptimizerState, MAX_ROWS_PER_PAGE);
+    }
+
     static void checkSegmentCount(int segmentCount) {
         checkArgument(
                 Integer.bitCount(segmentCount) == 1 && segmentCount > 0 && segmentCount <= MAX_SEGMENT_COUNT,
@@ -46,8 +58,18 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
     }
 
     /**
+     * Returns this layout with the largest pages that fit in a segment's spare rows at the row capacity of {@code maxBytes}. A compact
+     * segment wastes less than one page, so that capacity then fits however the segments divide its rows.
+     */
+    TableLayout withPagesFor(long maxBytes) {
+        int spareRowCount = (int) (PEAK_DEVIATIONS * Math.sqrt((double) computeRowCapacity(maxBytes) / segmentCount));
+        int rowCount = Math.clamp(Integer.highestOneBit(spareRowCount), MIN_ROWS_PER_PAGE, MAX_ROWS_PER_PAGE);
+        return new TableLayout(dimension, featureCount, segmentCount, hasOptimizerState, rowCount);
+    }
+
+    /**
      * Returns the row count at which a table stays within {@code maxBytes} while new rows keep replacing old ones. It is
-     * at least what one run of rows per segment holds, because a table under such traffic is never smaller than that.
+     * at least what one page of the largest size per segment holds.
      */
     public long computeRowCapacity(long maxBytes) {
         int peakRowCount = computeSegmentCapacity(maxBytes);
@@ -57,9 +79,9 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
         return meanRowCount * segmentCount;
     }
 
-    /** Returns the most rows that every segment can have within {@code maxBytes} in total, and at least one run. */
+    /** Returns the most rows that every segment can have within {@code maxBytes} in total, and at least {@link #MAX_ROWS_PER_PAGE}. */
     public int computeSegmentCapacity(long maxBytes) {
-        int low = RowPages.ROWS_PER_PAGE;
+        int low = MAX_ROWS_PER_PAGE;
         // The margin keeps the largest segment, and not only the typical one, within its addressable rows.
         int high = Segment.getMaxRowCount(segmentCount) / 32 * 31;
         while (low < high) {
@@ -89,13 +111,13 @@ public record TableLayout(int dimension, int featureCount, int segmentCount, boo
                 + (hasOptimizerState ? RowFormat.OPTIMIZER_BYTES : 0);
     }
 
-    /** Returns the memory of the whole runs that {@code rowCount} rows of one segment take. */
-    public static long computeRunBytes(int rowCount, int rowBytes) {
-        return (long) RowPages.countRuns(rowCount) * RowPages.ROWS_PER_PAGE * rowBytes;
+    /** Returns the memory of the whole pages of the largest size that {@code rowCount} rows of one segment take. */
+    public static long computePageBytes(int rowCount, int rowBytes) {
+        return (long) Math.ceilDiv(rowCount, MAX_ROWS_PER_PAGE) * MAX_ROWS_PER_PAGE * rowBytes;
     }
 
     public long computeSegmentBytes(int rowCount) {
-        return computeRunBytes(rowCount, getRowBytes())
+        return computePageBytes(rowCount, getRowBytes())
                 + SegmentIndex.computeSizeBytes(Segment.computeIndexCapacity(rowCount));
     }
 }

@@ -40,7 +40,13 @@ public record TableSettings(int segmentCount, long maxRows, long maxMemoryBytes,
         return maxRows == 0 ? Long.MAX_VALUE : Math.ceilDiv(maxRows, shardCount);
     }
 
+    /**
+     * Returns the layout of this node's tables. Large pages are faster to address, so they are as large as is safe if the node holds
+     * every shard in half of its memory. The other half covers summaries, and owners that compact for a smaller node's pages.
+     */
     public TableLayout createLayout(Schema schema, boolean hasOptimizerState) {
-        return new TableLayout(schema.getTableDimension(), schema.getFeatureCount(), segmentCount, hasOptimizerState);
+        var layout =
+                new TableLayout(schema.getTableDimension(), schema.getFeatureCount(), segmentCount, hasOptimizerState);
+        return maxMemoryBytes == 0 ? layout : layout.withPagesFor(maxMemoryBytes / 2 / schema.shardCount());
     }
 }

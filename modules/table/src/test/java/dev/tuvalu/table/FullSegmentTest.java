@@ -31,14 +31,17 @@ final class FullSegmentTest {
     }
 
     @Test
-    void segmentTakesAtMostTwiceItsPartOfTheCapacity() {
-        try (var shard = createShard()) {
+    void trainingGivesASegmentOfASmallTableAtMostOneMessageOfRows() {
+        try (var shard = new TestShard(
+                TableLayout.MAX_DIMENSION, new TableSettings(SEGMENT_COUNT, 0, 0, UpdateEncoding.ABSOLUTE))) {
             shard.getEncoder().setRowCapacity(100L * SEGMENT_COUNT);
+            int maxRowCount = (24 << 20) / shard.owner.getLayout().getRowBytes();
 
-            EncodedStep step = shard.commitStep(createCollidingKeys(5000)).columns();
+            EncodedStep step =
+                    shard.commitStep(createCollidingKeys(maxRowCount + 50)).columns();
 
-            assertThat(shard.replica.getRowCount()).isEqualTo(2 * 100 + 1024);
-            assertThat(step.evictedCount()).isEqualTo(5000 - shard.replica.getRowCount());
+            assertThat(shard.replica.getRowCount()).isEqualTo(maxRowCount);
+            assertThat(step.evictedCount()).isEqualTo(50);
         }
     }
 

@@ -47,7 +47,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares an owner and a replica whose rows are mostly on slow disks with a table that has all of them in memory. */
 class TieredTableTest {
@@ -361,7 +360,6 @@ class TieredTableTest {
     }
 
     @Test
-    @ExpectedToFail(value = "No dormant row replaces an evicted one in memory", withExceptions = AssertionError.class)
     void oversizedRestoreKeepsThePlannedRowsInMemory() {
         rowCapacity = 1100;
 
@@ -369,6 +367,31 @@ class TieredTableTest {
                 .forEach(part -> commitOperation(createWrite(part, key -> ID_COUNT - key.id())));
 
         assertThat(owner.getRowCount() - owner.getDormantRowCount()).isGreaterThanOrEqualTo(MEMORY_CAPACITY / 4 * 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void memoryAndDisksStayWithinTheirPlansAfterAnImportIntoSomeSegments(int filledSegmentCount) {
+        rowCapacity = 700;
+        encoder.setRowCapacity(rowCapacity);
+        long maxDormantCount = rowCapacity - new MemoryShare(MEMORY_CAPACITY, 4).getMinResidentCount();
+        Runnable verifyPlans = () -> {
+            reference.clockMillis += 10;
+            assertThat(owner.getDormantRowCount()).isLessThanOrEqualTo(maxDormantCount);
+            assertThat(owner.getRowCount() - owner.getDormantRowCount()).isLessThanOrEqualTo(MEMORY_CAPACITY);
+        };
+
+        for (List<Key> part :
+                Lists.partition(listKeysInSegmentOrder().subList(0, ID_COUNT / 4 * filledSegmentCount), 100)) {
+            commitOperation(createWrite(part, _ -> 0));
+            verifyPlans.run();
+        }
+        for (List<Key> part : Lists.partition(TestShard.createKeys(1, ID_COUNT, ID_COUNT + 1000), 10)) {
+            trainKeys(part);
+            verifyPlans.run();
+        }
+
+        assertThat(owner.getRowCount()).isEqualTo(rowCapacity);
     }
 
     private static List<Key> listKeysInSegmentOrder() {

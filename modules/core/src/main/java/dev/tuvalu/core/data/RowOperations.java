@@ -68,7 +68,6 @@ public final class RowOperations {
         RowOperation header = RowOperation.newBuilder()
                 .setRestoreId(operation.getRestoreId())
                 .setAllowEviction(operation.getAllowEviction())
-                .setExceedsCapacity(operation.getExceedsCapacity())
                 .setDeletionTimestamp(operation.getDeletionTimestamp())
                 .build();
         List<DeletionRecord> carriedDeletions =

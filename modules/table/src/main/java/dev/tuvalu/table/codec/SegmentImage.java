@@ -2,7 +2,6 @@ package dev.tuvalu.table.codec;
 
 import static dev.tuvalu.table.codec.FrameFormat.SEGMENT;
 import static dev.tuvalu.table.memory.NativeMemory.ADDRESS_SPACE;
-import static dev.tuvalu.table.memory.RowPages.ROWS_PER_PAGE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -45,14 +44,15 @@ public record SegmentImage(long version, int number, int rowIndexLimit, RowForma
                 .put((byte) layout.featureCount())
                 .put((byte) (withOptimizerState ? 1 : 0))
                 .putInt(limit);
+        int rowsPerPage = layout.rowsPerPage();
         MemorySegment output = MemorySegment.ofBuffer(frame);
-        for (int rowIndex = 0; rowIndex < limit; rowIndex += ROWS_PER_PAGE) {
+        for (int rowIndex = 0; rowIndex < limit; rowIndex += rowsPerPage) {
             copyRows(
                     ADDRESS_SPACE.asSlice(segment.getRowAddress(rowIndex)),
                     store.getFormat().rowBytes(),
                     output.asSlice((long) rowIndex * rowBytes),
                     rowBytes,
-                    Math.min(ROWS_PER_PAGE, limit - rowIndex));
+                    Math.min(rowsPerPage, limit - rowIndex));
         }
         FrameFormat.finishFrame(frame.position(frame.position() + limit * rowBytes));
         return UnsafeByteOperations.unsafeWrap(frame);
@@ -89,13 +89,14 @@ public record SegmentImage(long version, int number, int rowIndexLimit, RowForma
     /** Replaces the store's copy of this segment. */
     public void restoreSegment(RowStore store) {
         store.clearSegment(number);
-        for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex += ROWS_PER_PAGE) {
+        int rowsPerPage = store.getLayout().rowsPerPage();
+        for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex += rowsPerPage) {
             copyRows(
                     rows.asSlice((long) rowIndex * format.rowBytes()),
                     format.rowBytes(),
-                    ADDRESS_SPACE.asSlice(store.getPages().reserveRun(number, rowIndex)),
+                    ADDRESS_SPACE.asSlice(store.getPages().reservePage(number, rowIndex)),
                     store.getFormat().rowBytes(),
-                    Math.min(ROWS_PER_PAGE, rowIndexLimit - rowIndex));
+                    Math.min(rowsPerPage, rowIndexLimit - rowIndex));
         }
         store.indexImportedRows(number, rowIndexLimit);
     }

@@ -108,6 +108,14 @@ public final class DormantTier {
         return files.getError();
     }
 
+    /** Returns whether a segment's removed rows, with {@code furtherCount} more, exceed a page and their fraction of its file. */
+    public boolean hasReclaimableSpace(int segment, int furtherCount) {
+        DormantSegment current = getSegment(segment);
+        var layout = new FileLayout(shape, current.generation.rowCount);
+        return current.removals.getSize() + furtherCount
+                > Math.max(layout.getRowsPerPage(), layout.rowCount() / ROWS_PER_REMOVAL);
+    }
+
     /** Applies one step's changes to the segments that {@code isSelected} accepts. {@code removedKeys} and {@code addedRows} are their decoded fields. */
     public void applyChanges(
             DormantChanges changes, KeyBatch removedKeys, StoredRows addedRows, long version, IntPredicate isSelected) {

@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -52,12 +54,28 @@ final class FileCatalog {
         }
     }
 
+    /** A new file may fit once the running rewrites have ended and the replaced files are deleted. */
+    static final class PendingDeletionException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        PendingDeletionException(String message) {
+            super(message);
+        }
+    }
+
     private record SpareFile(String name, long sinceNanos) {}
 
     private final RowFiles files;
     private final long limitBytes;
     private final Map<String, Long> sizesByName = new HashMap<>();
     private final NavigableMap<FileName, SpareFile> spareFiles = new TreeMap<>(FileName.ORDER);
+
+    /** The claimed files that are about to be deleted. */
+    private final Set<String> replacedNames = new HashSet<>();
+
+    /** The new files whose predecessors are not yet among {@link #replacedNames}. */
+    private final Set<String> rewritingNames = new HashSet<>();
+
     private long usedBytes;
     private long nextSequence;
 
@@ -84,14 +102,21 @@ final class FileCatalog {
     /** Claims a new name, or fails at {@code table.max_disk}. A copy that is loading leaves some space to the complete ones. */
     synchronized String claimNewFile(int shard, int segment, long generation, long sizeBytes, boolean isLoading)
             throws IOException {
-        if (usedBytes + sizeBytes > (isLoading ? limitBytes / 100 * LOADING_PERCENT : limitBytes)) {
-            throw new IOException("The files have %d bytes and need %d more, but table.max_disk is %d"
-                    .formatted(usedBytes, sizeBytes, limitBytes));
+        long excessBytes = usedBytes + sizeBytes - (isLoading ? limitBytes / 100 * LOADING_PERCENT : limitBytes);
+        if (excessBytes > 0) {
+            String message = "The files have %d bytes and need %d more, but table.max_disk is %d"
+                    .formatted(usedBytes, sizeBytes, limitBytes);
+            throw !isLoading && (excessBytes <= sumReplacedBytes() || !rewritingNames.isEmpty())
+                    ? new PendingDeletionException(message)
+                    : new IOException(message);
         }
         String name =
                 shard + "-" + segment + "-" + HexFormat.of().toHexDigits(generation) + "-" + nextSequence++ + ".rows";
         sizesByName.put(name, sizeBytes);
         usedBytes += sizeBytes;
+        if (!isLoading) {
+            rewritingNames.add(name);
+        }
         return name;
     }
 
@@ -112,7 +137,19 @@ final class FileCatalog {
                 .toList();
     }
 
+    synchronized void markReplaced(String name) {
+        if (sizesByName.containsKey(name)) {
+            replacedNames.add(name);
+        }
+    }
+
+    /** Must follow {@link #markReplaced} for the file's predecessor. */
+    synchronized void finishRewrite(String name) {
+        rewritingNames.remove(name);
+    }
+
     synchronized void markSpare(String name, long nowNanos) {
+        replacedNames.remove(name);
         spareFiles.put(FileName.parseName(name).orElseThrow(), new SpareFile(name, nowNanos));
     }
 
@@ -124,6 +161,8 @@ final class FileCatalog {
             LOGGER.warn("Cannot delete {}: {}", name, error.toString());
         }
         synchronized (this) {
+            replacedNames.remove(name);
+            rewritingNames.remove(name);
             usedBytes -= requireNonNull(sizesByName.remove(name));
         }
     }
@@ -163,6 +202,12 @@ final class FileCatalog {
             selected.clear();
         }
         replaced.forEach(file -> deleteFile(file.name()));
+    }
+
+    private long sumReplacedBytes() {
+        return replacedNames.stream()
+                .mapToLong(name -> requireNonNull(sizesByName.get(name)))
+                .sum();
     }
 
     private synchronized boolean isKnown(String name) {

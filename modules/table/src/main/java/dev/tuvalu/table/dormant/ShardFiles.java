@@ -104,6 +104,7 @@ final class ShardFiles {
         var _ = generation.written.thenAccept(written -> {
             DormantFile file = written.file();
             if (file != null) {
+                catalog.markReplaced(file.getName());
                 disk.addRetiredSummaryBytes(file.getSummaryBytes());
                 disk.getThreads().timers().schedule(DormantDisk.RELEASE_DELAY, () -> {
                     deleteFile(file);
@@ -186,6 +187,9 @@ final class ShardFiles {
         generation.written.complete(written);
         disk.getThreads().timers().schedule(DormantDisk.RELEASE_DELAY, () -> generation.predecessor = null);
         retireGeneration(predecessor.generation);
+        if (file != null) {
+            catalog.finishRewrite(file.getName());
+        }
     }
 
     private PageCodec writeFile(
@@ -199,11 +203,12 @@ final class ShardFiles {
             disk.addWrittenBytes(layout.getFileBytes());
             writeError = "";
             return pages;
+        } catch (FileCatalog.PendingDeletionException error) {
+            // The pending rows bound this wait, as they do on a slow disk.
+            catalog.deleteSpareFiles(_ -> true, disk.getThreads().timers().getNanos());
+            throw error;
         } catch (IOException error) {
-            // At table.max_disk, a write that waits for the deletion of replaced files shows no fault of the disk.
-            if (name != null || isLoading || disk.getRetiredSummaryBytes() == 0) {
-                disk.recordFailedWrite();
-            }
+            disk.recordFailedWrite();
             if (writeError.isEmpty()) {
                 LOGGER.error("Cannot write the dormant rows of shard {}; retrying: {}", shard, error.getMessage());
             }

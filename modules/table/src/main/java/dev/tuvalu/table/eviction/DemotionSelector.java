@@ -15,7 +15,8 @@ import java.util.Arrays;
 
 /**
  * Chooses the rows that a training step moves from memory to the disks. The fullest segment goes first, and only as fast as rows
- * enter memory, which spreads the writes of files evenly over time. Any choice is correct. Not thread-safe.
+ * enter memory, which spreads the writes of files evenly over time. A segment may exceed its part of the memory while the shard has
+ * free memory, so that uneven segments do not overfill the disks. Not thread-safe.
  */
 public final class DemotionSelector {
     /** A table that has just filled its memory reaches its target before its segments reach their peaks. */
@@ -103,14 +104,16 @@ public final class DemotionSelector {
         boolean needsDisk = table.getDormantRowCount() > 0 || rowCount > share.rowCapacity();
         credit = Math.min(credit, 0) + (long) DEMOTIONS_PER_INSERTION * insertedCount;
         int peakCount = share.getPeakCount();
-        for (int segment = 0; segment < growths.length; segment++) {
+        double targetCount = share.getTargetCount() * growths.length;
+        for (int segment = 0; segment < growths.length && rowCount > targetCount; segment++) {
             if (growths[segment] > 0 && countRows(segment) > peakCount) {
-                int maxCount = reservedCounts[segment] + growths[segment];
+                int maxCount = limitDemotions(reservedCounts[segment] + growths[segment], rowCount);
                 rowCount -= demoteRows(table, segment, maxCount, tombstones, edit, clockMillis);
             }
         }
-        while (needsDisk && credit > 0 && budget > 0 && rowCount > share.getTargetCount() * growths.length) {
-            int demotedCount = demoteRows(table, findFullestSegment(), budget, tombstones, edit, clockMillis);
+        while (needsDisk && credit > 0 && budget > 0 && rowCount > targetCount) {
+            int demotedCount = demoteRows(
+                    table, findFullestSegment(), limitDemotions(budget, rowCount), tombstones, edit, clockMillis);
             if (demotedCount == 0) {
                 return;
             }
@@ -118,6 +121,10 @@ public final class DemotionSelector {
             credit -= demotedCount;
             budget -= demotedCount;
         }
+    }
+
+    private int limitDemotions(int maxCount, long residentCount) {
+        return (int) Math.min(maxCount, residentCount - share.getMinResidentCount());
     }
 
     /** Returns false if a further row would take the segment above its peak, and the budget allows it no demotion. */

@@ -2,11 +2,14 @@ package dev.tuvalu.table.eviction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.proto.DormantChanges;
+import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.dormant.DormantTier;
 import dev.tuvalu.table.dormant.StoredRows;
 import dev.tuvalu.table.eviction.DormantInput.RowKey;
@@ -26,6 +29,7 @@ public final class DormantEdit {
     private record AddedRow(int segment, long hash, StoredRows row) {}
 
     private final DormantInput input;
+    private final @Nullable DormantTier tier;
     private final int segmentMask;
     private final Map<RowKey, StoredRows> promotedRows = new LinkedHashMap<>();
     private final Map<RowKey, StoredRows> removedRows = new LinkedHashMap<>();
@@ -33,9 +37,10 @@ public final class DormantEdit {
     private int droppedCount;
     private long minAddedRank = Long.MAX_VALUE;
 
-    public DormantEdit(DormantInput input, int segmentCount) {
+    public DormantEdit(DormantInput input, ShardTable table) {
         this.input = input;
-        this.segmentMask = segmentCount - 1;
+        this.tier = table.getDormantTier();
+        this.segmentMask = table.getLayout().segmentCount() - 1;
     }
 
     /** Returns the row of one of the step's keys that is not in memory, or null. */
@@ -96,11 +101,27 @@ public final class DormantEdit {
                 .toArray();
     }
 
-    /** Drops the first {@code count} idle rows. */
+    /** Drops the first {@code count} idle rows. The disks are full, so a file is rewritten as soon as that frees a page. */
     void evictRows(int count) {
-        for (int index = 0; index < count; index++) {
-            dropRow(requireNonNull(input.idleRows.pollFirstEntry()).getValue());
+        if (count == 0) {
+            return;
         }
+        Multiset<Integer> segments = HashMultiset.create();
+        for (int index = 0; index < count; index++) {
+            StoredRows row = requireNonNull(input.idleRows.pollFirstEntry()).getValue();
+            dropRow(row);
+            segments.add((int) row.getHash(0) & segmentMask);
+        }
+        segments.forEachEntry((segment, evictedCount) -> {
+            if (requireNonNull(tier).hasReclaimableSpace(segment, evictedCount)) {
+                input.rewrittenSegments.add(segment);
+            }
+        });
+    }
+
+    /** Returns the number of rows that leave the disks. */
+    public int getRemovedCount() {
+        return promotedRows.size() + removedRows.size();
     }
 
     /** Returns the number of rows that have left the table. */
@@ -110,7 +131,7 @@ public final class DormantEdit {
 
     /** Returns the number of rows that were promoted or replaced. */
     public int getUpdatedCount() {
-        return promotedRows.size() + removedRows.size() - droppedCount;
+        return getRemovedCount() - droppedCount;
     }
 
     /** Returns the default instance if nothing changes. */

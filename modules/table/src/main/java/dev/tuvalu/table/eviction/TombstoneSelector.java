@@ -1,7 +1,5 @@
 package dev.tuvalu.table.eviction;
 
-import static dev.tuvalu.table.memory.RowPages.ROWS_PER_PAGE;
-
 import com.google.common.primitives.Longs;
 import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.core.data.Schema;
@@ -15,7 +13,7 @@ import dev.tuvalu.table.memory.RowStore;
  * Chooses the rows that one shard's next step removes: those past their TTL, idle ones beyond the row capacity, and
  * those that an operation deletes.
  *
- * <p>The expiry scan visits the runs of {@link RowPages} in a cycle. Its clock, not the number of steps, grants it runs, at a rate that
+ * <p>The expiry scan visits <i>runs</i> of {@link #ROWS_PER_RUN} consecutive rows of one segment in a cycle. Its clock, not the number of steps, grants it runs, at a rate that
  * completes {@link #SCANS_PER_TTL} cycles in the shortest TTL. Each step stores the scan's progress, so a new owner continues it.
  */
 public final class TombstoneSelector {
@@ -24,6 +22,9 @@ public final class TombstoneSelector {
 
     public static final int MAX_TOMBSTONES_PER_STEP = 1 << 15;
     private static final int MAX_SCANNED_ROWS_PER_STEP = 1 << 19;
+
+    /** A multiple of every page size. Steps store the scan's progress in this unit. */
+    private static final int ROWS_PER_RUN = 128;
 
     private final long[] ttlMillisByFeature;
     private final double cycleMillis;
@@ -64,7 +65,7 @@ public final class TombstoneSelector {
 
     /** Continues the {@code previous} scan up to {@code maxClockMillis}, selects the expired rows, and returns its progress. */
     public ExpiryScan selectExpiredRows(RowStore store, ExpiryScan previous, long maxClockMillis) {
-        int runCount = Math.ceilDiv(store.getMaxRowIndexLimit(), ROWS_PER_PAGE)
+        int runCount = Math.ceilDiv(store.getMaxRowIndexLimit(), ROWS_PER_RUN)
                 * store.getLayout().segmentCount();
         long clockMillis = Math.max(previous.getClockMillis(), maxClockMillis);
         long elapsedMillis = clockMillis - previous.getClockMillis();
@@ -127,10 +128,13 @@ public final class TombstoneSelector {
         RowFormat format = store.getFormat();
         RowPages pages = store.getPages();
         int segment = pages.getSegment(run);
-        int firstRowIndex = run / store.getLayout().segmentCount() * ROWS_PER_PAGE;
-        int rowCount = Math.clamp(store.getSegment(segment).getRowIndexLimit() - firstRowIndex, 0, ROWS_PER_PAGE);
-        long row = store.getSegment(segment).getRowAddress(firstRowIndex);
-        for (int offset = 0; offset < rowCount; offset++, row += format.rowBytes()) {
+        int firstRowIndex = run / store.getLayout().segmentCount() * ROWS_PER_RUN;
+        int rowCount = Math.clamp(store.getSegment(segment).getRowIndexLimit() - firstRowIndex, 0, ROWS_PER_RUN);
+        long row = 0;
+        for (int offset = 0; offset < rowCount; offset++) {
+            row = pages.isPageStart(offset)
+                    ? store.getSegment(segment).getRowAddress(firstRowIndex + offset)
+                    : row + format.rowBytes();
             if (isExpired(format, row, clockMillis)) {
                 int position = pages.getPosition(segment, firstRowIndex + offset);
                 if (!isExcluded(position)) {

@@ -6,34 +6,39 @@ import java.util.Arrays;
 import java.util.Deque;
 
 /**
- * Maps row positions to addresses. A <i>run</i> is {@link #ROWS_PER_PAGE} consecutive rows of one segment, and a
- * <i>page</i> is its memory. The page of a released run stays in the table, for the next run of any segment. One thread writes;
- * {@link #getAddress} is safe on any thread and for any position.
+ * Maps row positions to addresses. A <i>page</i> is the memory of {@link TableLayout#rowsPerPage} consecutive rows of one segment.
+ * A released page stays in the table, for any segment. One thread writes; {@link #getAddress} is safe on any thread and for any position.
  */
 public final class RowPages {
-    private static final int RUN_BITS = 7;
-    public static final int ROWS_PER_PAGE = 1 << RUN_BITS;
     static final long[] NO_PAGES = {};
 
     private final TableAllocator allocator;
     private final int rowBytes;
+    private final int pageBits;
+    private final int pageMask;
     private final int segmentBits;
     private final int segmentMask;
     /** The addresses of the released pages, which are zeroed. */
     private final Deque<Long> releasedPages = new ArrayDeque<>();
-    /** Page addresses at {@code runIndex * segmentCount + segment}; 0 where a segment has no such page. */
+    /** Page addresses at {@code pageIndex * segmentCount + segment}; 0 where a segment has no such page. */
     private volatile long[] pages = NO_PAGES;
 
     RowPages(TableLayout layout, TableAllocator allocator) {
         this.allocator = allocator;
         this.rowBytes = layout.getRowBytes();
+        this.pageBits = Integer.numberOfTrailingZeros(layout.rowsPerPage());
+        this.pageMask = layout.rowsPerPage() - 1;
         this.segmentBits = Integer.numberOfTrailingZeros(layout.segmentCount());
         this.segmentMask = layout.segmentCount() - 1;
     }
 
-    /** Returns the number of runs that {@code rowCount} consecutive rows of one segment take. */
-    public static int countRuns(int rowCount) {
-        return Math.ceilDiv(rowCount, ROWS_PER_PAGE);
+    public int getRowsPerPage() {
+        return pageMask + 1;
+    }
+
+    /** Returns whether the row at {@code rowIndex} is the first of its page. */
+    public boolean isPageStart(int rowIndex) {
+        return (rowIndex & pageMask) == 0;
     }
 
     /** Returns the number of pages, released ones included. Safe on any thread. */
@@ -70,7 +75,7 @@ public final class RowPages {
 
     /** Returns the index of a position's page in the page table. */
     int getEntry(int position) {
-        return getPosition(getSegment(position), getRowIndex(position) >>> RUN_BITS);
+        return getPosition(getSegment(position), getRowIndex(position) >>> pageBits);
     }
 
     /** Returns a page's address, or 0 if it is not allocated. */
@@ -79,12 +84,12 @@ public final class RowPages {
     }
 
     long getAddressInPage(long page, int position) {
-        int rowInPage = getRowIndex(position) & (ROWS_PER_PAGE - 1);
+        int rowInPage = getRowIndex(position) & pageMask;
         return page == 0 ? RowFormat.ABSENT_ROW : page + (long) rowInPage * rowBytes;
     }
 
-    /** Returns the address of the run that starts at {@code rowIndex}, after allocating its page if that is absent. */
-    public long reserveRun(int segment, int rowIndex) {
+    /** Returns the address of the page that starts at {@code rowIndex}, after allocating it if it is absent. */
+    public long reservePage(int segment, int rowIndex) {
         int position = getPosition(segment, rowIndex);
         int entry = getEntry(position);
         if (entry >= pages.length) {
@@ -97,16 +102,16 @@ public final class RowPages {
     }
 
     /** Sets a segment's rows below {@code rowIndexLimit} to zero. Their pages stay allocated. */
-    void clearRuns(int segment, int rowIndexLimit) {
-        for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex += ROWS_PER_PAGE) {
-            NativeMemory.clearBytes(getAddress(getPosition(segment, rowIndex)), (long) ROWS_PER_PAGE * rowBytes);
+    void clearPages(int segment, int rowIndexLimit) {
+        for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex += getRowsPerPage()) {
+            NativeMemory.clearBytes(getAddress(getPosition(segment, rowIndex)), getPageBytes());
         }
     }
 
-    /** Releases the zeroed runs that a segment no longer needs after its row index limit fell from {@code previousLimit}. */
-    void releaseRuns(int segment, int rowIndexLimit, int previousLimit) {
-        for (int run = countRuns(rowIndexLimit); run < countRuns(previousLimit); run++) {
-            int entry = getEntry(getPosition(segment, run * ROWS_PER_PAGE));
+    /** Releases the zeroed pages that a segment no longer needs after its row index limit fell from {@code previousLimit}. */
+    void releasePages(int segment, int rowIndexLimit, int previousLimit) {
+        for (int page = Math.ceilDiv(rowIndexLimit, getRowsPerPage()); page << pageBits < previousLimit; page++) {
+            int entry = getEntry(getPosition(segment, page << pageBits));
             releasedPages.push(pages[entry]);
             pages[entry] = 0;
         }
@@ -121,6 +126,6 @@ public final class RowPages {
     }
 
     private long getPageBytes() {
-        return (long) ROWS_PER_PAGE * rowBytes;
+        return (long) getRowsPerPage() * rowBytes;
     }
 }

@@ -71,7 +71,7 @@ public final class RowStore {
 
     /** Returns the memory of the pages if their rows had {@code rowBytes}. Safe on any thread. */
     public long computePageBytes(int rowBytes) {
-        return pages.getPageCount() * RowPages.ROWS_PER_PAGE * rowBytes;
+        return pages.getPageCount() * pages.getRowsPerPage() * rowBytes;
     }
 
     public long getEventCount(int feature) {
@@ -195,8 +195,8 @@ public final class RowStore {
         addToTotals(segments[number], -1);
         int rowIndexLimit = segments[number].getRowIndexLimit();
         segments[number].clearRows();
-        pages.clearRuns(number, rowIndexLimit);
-        pages.releaseRuns(number, 0, rowIndexLimit);
+        pages.clearPages(number, rowIndexLimit);
+        pages.releasePages(number, 0, rowIndexLimit);
     }
 
     public void clearSegments() {

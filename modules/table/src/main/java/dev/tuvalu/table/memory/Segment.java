@@ -3,6 +3,7 @@ package dev.tuvalu.table.memory;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.table.TableLayout;
 import java.lang.invoke.VarHandle;
 import java.util.BitSet;
 
@@ -49,10 +50,10 @@ public final class Segment {
 
     /**
      * Returns the capacity of an index that is rebuilt at {@code rowCount}: a fifth more, which is all that the memory
-     * budget allows. A small index grows by the rows of a run, whose entries take a seventh of that run's memory.
+     * budget allows. A small index grows by the rows of the largest page, whose entries take a seventh of that page's memory.
      */
     public static int computeIndexCapacity(int rowCount) {
-        return rowCount + Math.max(rowCount / 5, RowPages.ROWS_PER_PAGE);
+        return rowCount + Math.max(rowCount / 5, TableLayout.MAX_ROWS_PER_PAGE);
     }
 
     public int getRowCount() {
@@ -118,12 +119,12 @@ public final class Segment {
         rowCount--;
     }
 
-    /** Releases the runs after the last row, and shrinks an oversized index. No later position depends on either. */
+    /** Releases the pages after the last row, and shrinks an oversized index. No later position depends on either. */
     public void releaseUnusedMemory() {
         int previousLimit = rowIndexLimit;
         rowIndexLimit = freeRows.previousClearBit(previousLimit - 1) + 1;
         freeRows.clear(rowIndexLimit, previousLimit);
-        rowPages.releaseRuns(number, rowIndexLimit, previousLimit);
+        rowPages.releasePages(number, rowIndexLimit, previousLimit);
         if (SegmentIndex.getCapacity(descriptors.getDescriptor(number))
                 > MAX_INDEX_CAPACITY_RATIO * computeIndexCapacity(rowCount)) {
             replaceIndex();
@@ -191,8 +192,8 @@ public final class Segment {
                     "Segment %d is full at %d rows; create the cluster with more table.segments or cluster.shards"
                             .formatted(number, maxRowCount));
         }
-        if (rowIndexLimit % RowPages.ROWS_PER_PAGE == 0) {
-            rowPages.reserveRun(number, rowIndexLimit);
+        if (rowPages.isPageStart(rowIndexLimit)) {
+            rowPages.reservePage(number, rowIndexLimit);
         }
         return rowIndexLimit++;
     }
@@ -201,7 +202,7 @@ public final class Segment {
         long descriptor = SegmentIndex.allocateIndex(allocator, computeIndexCapacity(rowCount));
         long row = 0;
         for (int rowIndex = 0; rowIndex < rowIndexLimit; rowIndex++) {
-            row = rowIndex % RowPages.ROWS_PER_PAGE == 0 ? getRowAddress(rowIndex) : row + format.rowBytes();
+            row = rowPages.isPageStart(rowIndex) ? getRowAddress(rowIndex) : row + format.rowBytes();
             if (format.getFeature(row) != RowFormat.NO_FEATURE) {
                 SegmentIndex.addEntry(descriptor, hashRowKey(row), rowIndex);
             }

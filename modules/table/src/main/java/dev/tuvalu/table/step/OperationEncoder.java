@@ -23,7 +23,7 @@ import dev.tuvalu.table.eviction.EvictionSelector;
 import dev.tuvalu.table.eviction.EvictionSelector.Evictions;
 import dev.tuvalu.table.eviction.MemoryShare;
 import dev.tuvalu.table.eviction.RowLimit;
-import dev.tuvalu.table.eviction.SegmentEvictor;
+import dev.tuvalu.table.eviction.TierSelector;
 import dev.tuvalu.table.eviction.TombstoneSelector;
 import dev.tuvalu.table.memory.IntList;
 import dev.tuvalu.table.memory.KeyLookup;
@@ -36,7 +36,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -113,7 +112,7 @@ public final class OperationEncoder {
                 .forEach(replacedPositions::addValue);
         tombstoneSelector.startStep(store, replacedPositions);
         writer.startStep(positions.length, 0);
-        var edit = new DormantEdit(dormantInput, table.getLayout().segmentCount());
+        var edit = new DormantEdit(dormantInput, table);
 
         boolean isLast =
                 !operation.hasReplacedRange() || tombstoneSelector.selectRange(store, operation.getReplacedRange());
@@ -142,20 +141,6 @@ public final class OperationEncoder {
         List<Integer> crowdedIndexes = listCrowdedRows(table, keys, newIndexes);
         newIndexes.removeAll(Set.copyOf(crowdedIndexes));
         boolean allowsEviction = operation.getAllowEviction();
-        int previousTombstoneCount = tombstoneSelector.getTombstoneCount();
-        // A restore that fits must lose no row to a segment's limit.
-        // An oversized restore always has that limit, because the rows of its later segments get later update times.
-        boolean limitsSegments = operation.getRestoreId() == 0
-                ? allowsEviction && SegmentEvictor.isRequired(store, rowCapacity, memoryCapacity)
-                : operation.getExceedsCapacity() && memoryCapacity == Long.MAX_VALUE;
-        IntToLongFunction getNewRank =
-                index -> EvictionSelector.computeRank(clockMillis - rows.getIdleMillis(index), Long.MAX_VALUE);
-        List<Integer> excessIndexes = limitsSegments
-                ? new SegmentEvictor(store, tombstoneSelector, rowCapacity).selectRows(keys, newIndexes, getNewRank)
-                : List.of();
-        int segmentEvictionCount =
-                tombstoneSelector.getTombstoneCount() - previousTombstoneCount + excessIndexes.size();
-        newIndexes.removeAll(Set.copyOf(excessIndexes));
         var limit = new RowLimit(table.getRowCount(), maxRowCount, rowCapacity);
         int replacedCount = replacedPositions.getSize() + edit.getUpdatedCount();
         int newCount = newIndexes.size();
@@ -166,15 +151,21 @@ public final class OperationEncoder {
                         : limit.countFreeRows(tombstoneSelector.getTombstoneCount() + edit.getDroppedCount()));
         // At equal update times, a written row displaces a stored one.
         long[] newRanks = newIndexes.subList(0, insertedCount).reversed().stream()
-                .mapToLong(getNewRank::applyAsLong)
+                .mapToLong(
+                        index -> EvictionSelector.computeRank(clockMillis - rows.getIdleMillis(index), Long.MAX_VALUE))
                 .toArray();
         Evictions evictions = allowsEviction
                 ? evictionSelector.selectRows(store, edit, insertedCount, newRanks, limit, random)
                 : new Evictions(0, 0);
-        int evictedCount = evictions.storedCount() + evictions.newCount() + segmentEvictionCount;
-        Set<Integer> unwrittenIndexes = ImmutableSet.copyOf(Iterables.concat(
-                crowdedIndexes, excessIndexes, newIndexes.subList(insertedCount - evictions.newCount(), newCount)));
-        int[] freeCounts = countFreeRows(table);
+        int evictedCount = evictions.storedCount() + evictions.newCount();
+        Set<Integer> unwrittenIndexes = ImmutableSet.copyOf(
+                Iterables.concat(crowdedIndexes, newIndexes.subList(insertedCount - evictions.newCount(), newCount)));
+        var tiers = new TierSelector(
+                table,
+                new MemoryShare(memoryCapacity, table.getLayout().segmentCount()),
+                rowCapacity,
+                tombstoneSelector.getSortedTombstones(),
+                edit.getRemovedCount());
         var insertedSegments = new IntList();
         for (int index : rowIndexes) {
             if (unwrittenIndexes.contains(index)) {
@@ -182,7 +173,7 @@ public final class OperationEncoder {
             }
             boolean isResident = positions[index] != RowStore.NO_POSITION;
             int segment = store.getPages().getSegment(keys.getHash(index));
-            if (isResident || freeCounts[segment]-- > 0) {
+            if (isResident || tiers.tryTakeMemory(segment)) {
                 writer.writeWholeRow(rows, index, isResident);
                 if (!isResident) {
                     insertedSegments.addValue(segment);
@@ -193,8 +184,7 @@ public final class OperationEncoder {
         }
         compactor.writeRelocations(store, insertedSegments, Math.min(rowCapacity, memoryCapacity), writer);
         return new Result(
-                finishStep(
-                        table, rows, edit, insertedCount + excessIndexes.size(), replacedCount, evictedCount, random),
+                finishStep(table, rows, edit, insertedCount, replacedCount, evictedCount, random),
                 deletedCount,
                 newCount - insertedCount + crowdedIndexes.size(),
                 /* isLast= */ true,
@@ -229,23 +219,6 @@ public final class OperationEncoder {
         if (tier != null && table.hasUsedDisk()) {
             edit.deleteKeys(tier, deletedKeys, writtenKeys);
         }
-    }
-
-    /** Returns how many rows may enter each segment's memory. A restore writes one segment after another, and demotes nothing. */
-    private int[] countFreeRows(ShardTable table) {
-        RowStore store = table.getStore();
-        var share = new MemoryShare(memoryCapacity, table.getLayout().segmentCount());
-        int maxCount = Math.min(
-                Segment.getMaxRowCount(share.segmentCount()),
-                table.getDormantRowCount() == 0 ? share.getPeakCount() : (int) share.getTargetCount());
-        var freeCounts = new int[share.segmentCount()];
-        Arrays.setAll(
-                freeCounts, segment -> maxCount - store.getSegment(segment).getRowCount());
-        IntList tombstones = tombstoneSelector.getSortedTombstones();
-        for (int index = 0; index < tombstones.getSize(); index++) {
-            freeCounts[store.getPages().getSegment(tombstones.getValue(index))]++;
-        }
-        return freeCounts;
     }
 
     private static StoredRows convertRow(RowShape shape, RowValues rows, int index, long clockMillis) {

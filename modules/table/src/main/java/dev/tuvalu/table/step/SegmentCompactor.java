@@ -1,8 +1,5 @@
 package dev.tuvalu.table.step;
 
-import static dev.tuvalu.table.memory.RowPages.ROWS_PER_PAGE;
-import static dev.tuvalu.table.memory.RowPages.countRuns;
-
 import dev.tuvalu.table.eviction.MemoryShare;
 import dev.tuvalu.table.eviction.TombstoneSelector;
 import dev.tuvalu.table.memory.IntList;
@@ -11,12 +8,10 @@ import java.util.stream.IntStream;
 
 /**
  * Keeps a table whose segments are uneven within the pages of its capacity. If a step's insertions would exceed them, it relocates the last
- * rows of sparse segments to their free positions, which releases pages for the growing ones. Not thread-safe.
+ * rows of sparse segments to their free positions, which releases pages for the growing ones. It counts pages of the
+ * capacity's {@linkplain MemoryShare#selectRowsPerPage size}, because the copies' own sizes differ. Not thread-safe.
  */
 public final class SegmentCompactor {
-    /** From this capacity per segment on, the memory beyond the mean row count covers each segment's partly filled run. */
-    private static final int MIN_SEGMENT_CAPACITY = 4 * ROWS_PER_PAGE;
-
     /** Beyond one row for each that it inserts, a step relocates at most this size. */
     private static final int MAX_RELOCATED_BYTES = 8 << 20;
 
@@ -26,11 +21,6 @@ public final class SegmentCompactor {
 
     SegmentCompactor(TombstoneSelector tombstones) {
         this.tombstones = tombstones;
-    }
-
-    /** Returns whether compaction makes {@code rowCapacity} rows fit in their memory, however the segments divide them. */
-    public static boolean fitsUnevenSegments(RowStore store, long rowCapacity) {
-        return rowCapacity / store.getLayout().segmentCount() >= MIN_SEGMENT_CAPACITY;
     }
 
     /**
@@ -43,27 +33,32 @@ public final class SegmentCompactor {
         sourcePositions.clear();
         targetPositions.clear();
         int segmentCount = store.getLayout().segmentCount();
-        int segmentRunCount = countRuns(new MemoryShare(residentCapacity, segmentCount).getPeakCount());
+        var share = new MemoryShare(residentCapacity, segmentCount);
+        int rowsPerPage = share.selectRowsPerPage();
+        int segmentPageCount = Math.ceilDiv(share.getPeakCount(), rowsPerPage);
         int insertedCount = insertedSegments.getSize();
-        if (insertedCount == 0 || countRuns(store.getMaxRowIndexLimit() + insertedCount) <= segmentRunCount) {
+        if (insertedCount == 0
+                || Math.ceilDiv(store.getMaxRowIndexLimit() + insertedCount, rowsPerPage) <= segmentPageCount) {
             return false;
         }
         int[] rowCounts = countRowsAfterStep(store, insertedSegments);
-        long excessCount = -Math.max(
-                (long) segmentRunCount * segmentCount, store.getPages().getPageCount());
+        long previousPageCount = 0;
+        long nextPageCount = 0;
         for (int segment = 0; segment < segmentCount; segment++) {
-            excessCount += countRuns(
-                    Math.max(rowCounts[segment], store.getSegment(segment).getRowIndexLimit()));
+            int rowIndexLimit = store.getSegment(segment).getRowIndexLimit();
+            previousPageCount += Math.ceilDiv(rowIndexLimit, rowsPerPage);
+            nextPageCount += Math.ceilDiv(Math.max(rowCounts[segment], rowIndexLimit), rowsPerPage);
         }
-        excessCount = Math.min(
-                excessCount,
-                countRuns(
-                        insertedCount + MAX_RELOCATED_BYTES / store.getLayout().getRowBytes()));
+        // A table above its capacity keeps the pages that it has.
+        long excessCount = Math.min(
+                nextPageCount - Math.max((long) segmentPageCount * segmentCount, previousPageCount),
+                Math.ceilDiv(
+                        insertedCount + MAX_RELOCATED_BYTES / store.getLayout().getRowBytes(), rowsPerPage));
         for (int segment = 0; segment < segmentCount && excessCount > 0; segment++) {
-            int runCount = countRuns(store.getSegment(segment).getRowIndexLimit());
-            int releasedCount = (int) Math.min(excessCount, runCount - countRuns(rowCounts[segment]));
+            int pageCount = Math.ceilDiv(store.getSegment(segment).getRowIndexLimit(), rowsPerPage);
+            int releasedCount = (int) Math.min(excessCount, pageCount - Math.ceilDiv(rowCounts[segment], rowsPerPage));
             if (releasedCount > 0) {
-                selectRelocations(store, segment, (runCount - releasedCount) * ROWS_PER_PAGE);
+                selectRelocations(store, segment, (pageCount - releasedCount) * rowsPerPage);
                 excessCount -= releasedCount;
             }
         }

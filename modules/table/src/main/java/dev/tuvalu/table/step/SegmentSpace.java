@@ -36,14 +36,14 @@ final class SegmentSpace {
         this.growths = new int[isNearLimit ? table.getLayout().segmentCount() : 0];
     }
 
-    /** Returns the most rows that training gives one segment. If it can use the others' pages, that is at least what one message holds. */
+    /** Returns the most rows that training gives one segment. Without a disk to take the others, that is at least what one message holds. */
     static int computeTrainingLimit(ShardTable table, long rowCapacity, long memoryCapacity) {
         int segmentCount = table.getLayout().segmentCount();
         int addressableCount = Segment.getMaxRowCount(segmentCount);
         long meanCount =
                 Math.max(Math.min(rowCapacity, memoryCapacity), table.getStore().getRowCount()) / segmentCount;
         long maxCount = MAX_SKEW * Math.min(meanCount, addressableCount) + MIN_ROW_LIMIT;
-        if (memoryCapacity == Long.MAX_VALUE && SegmentCompactor.fitsUnevenSegments(table.getStore(), rowCapacity)) {
+        if (memoryCapacity == Long.MAX_VALUE) {
             maxCount = Math.max(
                     maxCount,
                     FileLayout.computeSegmentCapacity(table.getLayout().getRowShape()));

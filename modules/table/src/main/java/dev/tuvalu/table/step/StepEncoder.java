@@ -19,7 +19,6 @@ import dev.tuvalu.table.eviction.DormantEdit;
 import dev.tuvalu.table.eviction.DormantInput;
 import dev.tuvalu.table.eviction.EvictionSelector;
 import dev.tuvalu.table.eviction.RowLimit;
-import dev.tuvalu.table.eviction.SegmentEvictor;
 import dev.tuvalu.table.eviction.TombstoneSelector;
 import dev.tuvalu.table.memory.IntList;
 import dev.tuvalu.table.memory.KeyLookup;
@@ -63,7 +62,6 @@ public final class StepEncoder {
     private long rowCapacity = Long.MAX_VALUE;
     private long memoryCapacity = Long.MAX_VALUE;
     private int activeRowLimit = ShardTable.ALL_ROWS;
-    private boolean isRestoreIncomplete;
 
     private long expiryDelayMillis;
     private ExpiryScan committedScan = ExpiryScan.getDefaultInstance();
@@ -102,11 +100,6 @@ public final class StepEncoder {
     /** Sets the number of rows per segment that scorers store, into which later steps move the trained rows. */
     public void setActiveRowLimit(int activeRowLimit) {
         this.activeRowLimit = activeRowLimit;
-    }
-
-    /** While set, a {@link SegmentEvictor} evicts even below the row capacity, because the restore has yet to fill the other segments. */
-    public void setRestoreIncomplete(boolean isRestoreIncomplete) {
-        this.isRestoreIncomplete = isRestoreIncomplete;
     }
 
     /** Makes the next step continue {@code scan}, and expire only rows that are over {@code delayMillis} past their TTL. */
@@ -159,7 +152,7 @@ public final class StepEncoder {
         insertedSegments.clear();
         activationSelector.startStep(activeRowLimit, table.getLayout().segmentCount(), clockMillis);
         RowStore[] singleStore = {store};
-        var edit = new DormantEdit(dormantInput, table.getLayout().segmentCount());
+        var edit = new DormantEdit(dormantInput, table);
         demotionSelector.startStep(table, updates.getKeys(), memoryCapacity);
         var limit = new RowLimit(table.getRowCount(), maxRowCount, rowCapacity);
         BitSet omittedKeys = selectOmittedKeys(store, updates, edit, limit);
@@ -186,20 +179,14 @@ public final class StepEncoder {
         int insertedCount = keyCount - updatedCount - omittedCount;
         tombstoneSelector.startStep(store, updatedPositions);
         int expiredCount = expireRows(store, updates.getKeys(), edit, version, clockMillis);
-        long maxEvictedCount =
-                isRestoreIncomplete ? insertedCount : limit.countExcessRows(insertedCount, updatedCount, expiredCount);
-        int evictedCount = maxEvictedCount > 0 && SegmentEvictor.isRequired(store, rowCapacity, memoryCapacity)
-                ? new SegmentEvictor(store, tombstoneSelector, rowCapacity)
-                        .selectSampledRows(insertedSegments, maxEvictedCount, random)
-                : 0;
-        evictedCount += evictionSelector.selectRows(store, edit, insertedCount, limit, random);
+        int evictedCount = evictionSelector.selectRows(store, edit, insertedCount, limit, random);
         demotionSelector.selectRows(table, tombstoneSelector, edit, clockMillis);
         DormantChanges dormant = edit.buildChanges(store.getFormat().rowBytes(), random);
         if (keyCount + expiredCount + evictedCount + dormant.getRewrittenSegmentsCount() == 0) {
             return EMPTY_STEP;
         }
         if (!compactor.writeRelocations(store, insertedSegments, Math.min(rowCapacity, memoryCapacity), writer)) {
-            // After a relocation, the target of an activation could be in a released run.
+            // After a relocation, the target of an activation could be in a released page.
             activationSelector.writeActivations(
                     store, row -> tombstoneSelector.isExpired(store.getFormat(), row, clockMillis), random, writer);
         } else if (compactor.relocatesExpiredRow(store, clockMillis)) {

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowOperationTest {
     private static final int ROW_LENGTH = 17;
@@ -213,28 +212,33 @@ class RowOperationTest {
         verifyEvictionOrderAfterImport();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A full segment of a small table evicts its own idlest rows",
-            withExceptions = AssertionError.class)
-    void trainingAfterAnImportIntoSmallSegmentsEvictsAmongTheOldestThreePercent() {
-        replaceShard(8);
+    @ParameterizedTest
+    @ValueSource(ints = {8, 32})
+    void trainingAfterAnImportIntoSmallSegmentsEvictsAmongTheOldestThreePercent(int segmentCount) {
+        replaceShard(segmentCount);
 
         verifyEvictionOrderAfterImport();
     }
 
     @Test
-    @ExpectedToFail(value = "The rows of one step have one update time", withExceptions = AssertionError.class)
-    void rowsOfOneLargeStepAreEvictedInTheOrderOfTheirEvents() {
+    void largeStepsAreEvictedInTheirOrder() {
         shard.getEncoder().setRowCapacity(4000);
-        shard.commitStep(TestShard.createKeys(1, 0, 4000));
-        shard.clockMillis++;
+        for (int step = 0; step < 4; step++) {
+            shard.clockMillis++;
+            shard.commitStep(TestShard.createKeys(1, step * 1000L, (step + 1) * 1000L));
+        }
 
-        shard.commitStep(TestShard.createKeys(1, 4000, 4040));
+        for (int endId = 4040; endId <= 7000; endId += 40) {
+            shard.clockMillis++;
+            shard.commitStep(TestShard.createKeys(1, endId - 40, endId));
 
-        assertThat(TestShard.readRows(shard.replica, TestShard.createKeys(1, 4000 * 3 / 100, 4000))
-                        .getPresence())
-                .containsOnly(true);
+            // No row of a step is evicted while over 3% of the shard's rows are of earlier steps.
+            int firstRetainedId = Math.ceilDiv(endId - 4000 + 4000 * 3 / 100, 1000) * 1000;
+            assertThat(shard.replica.getRowCount()).isEqualTo(4000);
+            assertThat(TestShard.readRows(shard.replica, TestShard.createKeys(1, firstRetainedId, endId))
+                            .getPresence())
+                    .containsOnly(true);
+        }
     }
 
     @Test
@@ -274,37 +278,34 @@ class RowOperationTest {
                 .isEqualTo(lastSegmentKeys.size());
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void onlyARestoreThatExceedsTheCapacityLimitsASegmentToItsMostRecentRows(boolean exceedsCapacity) {
+    @Test
+    void restoreWithinTheCapacityKeepsEveryRowOfOneSegment() {
         List<Integer> ids = listIdsOfFirstSegment(12_000);
 
         for (List<Integer> part : Lists.partition(ids, 300)) {
             var rows = new RowValuesBuilder(ROW_LENGTH);
             part.forEach(id -> rows.addRow(1, id, createWeights(1), 0, 0, Math.abs(id - 6000)));
-            var operation = RowOperation.newBuilder()
-                    .setWrittenRows(rows.takeRows())
-                    .setRestoreId(1)
-                    .setExceedsCapacity(exceedsCapacity);
-            applyOperation(shard, operation.build(), 4000);
+            applyOperation(
+                    shard,
+                    RowOperation.newBuilder()
+                            .setWrittenRows(rows.takeRows())
+                            .setRestoreId(1)
+                            .build(),
+                    4000);
         }
 
-        assertThat(shard.replica.getStore().getMaxRowIndexLimit())
-                .isEqualTo(exceedsCapacity ? new MemoryShare(4000, 4).getPeakCount() : ids.size());
-        assertThat(Booleans.countTrue(TestShard.readRows(shard.replica, TestShard.createKeys(1, 4000, 8000))
-                        .getPresence()))
-                .isEqualTo(ids.stream().filter(id -> id >= 4000 && id < 8000).count());
+        assertThat(shard.replica.getRowCount()).isEqualTo(ids.size());
     }
 
-    @Test
-    void restoreThatExceedsTheCapacityKeepsTheMostRecentRowsWithinTheMemory() {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 8, 32})
+    void restoreThatExceedsTheCapacityKeepsTheMostRecentRowsWithinTheMemory(int segmentCount) {
+        replaceShard(segmentCount);
         for (List<Integer> part : Lists.partition(listIdsInSegmentOrder(0, 12_000), 300)) {
             var rows = new RowValuesBuilder(ROW_LENGTH);
             part.forEach(id -> rows.addRow(1, id, createWeights(1), 0, 0, id));
-            var operation = RowOperation.newBuilder()
-                    .setWrittenRows(rows.takeRows())
-                    .setRestoreId(1)
-                    .setExceedsCapacity(true);
+            var operation =
+                    RowOperation.newBuilder().setWrittenRows(rows.takeRows()).setRestoreId(1);
             applyOperation(shard, operation.setAllowEviction(true).build(), 4000);
         }
 
@@ -315,44 +316,36 @@ class RowOperationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {4, 8})
-    void trainingDuringAnIncompleteRestoreStaysWithinTheMemory(int segmentCount) {
+    @ValueSource(ints = {4, 8, 32})
+    void trainingAfterAPartialImportStaysWithinTheMemory(int segmentCount) {
         replaceShard(segmentCount);
-        shard.getEncoder().setRestoreIncomplete(true);
 
         verifyTrainingBesideOneFullSegment();
     }
 
     @Test
-    void trainingAfterAPartialImportStaysWithinTheMemory() {
-        verifyTrainingBesideOneFullSegment();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Each segment needs a whole page, so none is free for a larger one",
-            withExceptions = AssertionError.class)
     void trainingAfterAPartialImportIntoSmallSegmentsStaysWithinTheMemory() {
+        replaceShard(4, 360);
         shard.getEncoder().setRowCapacity(360);
         shard.commitStep(Lists.transform(listIdsOfFirstSegment(360), id -> new Key(1, id)));
 
         shard.commitStep(TestShard.createKeys(1, 1000, 1250));
 
-        assertThat(shard.replica.getStore().getPages().getPageCount()).isEqualTo(4);
+        assertThat(shard.replica.getStore().getPages().getPageCount()
+                        * shard.replica.getLayout().rowsPerPage())
+                .isLessThanOrEqualTo(4 * TableLayout.MAX_ROWS_PER_PAGE);
     }
 
-    @Test
-    @ExpectedToFail(value = "Small segments keep their pages", withExceptions = AssertionError.class)
-    void trainingAfterAPartialImportIntoEightSegmentsStaysWithinTheMemory() {
-        replaceShard(8);
-
-        verifyTrainingBesideOneFullSegment();
-    }
-
-    /** A capacity of 4000 rows is enough for {@link SegmentCompactor#fitsUnevenSegments} with 4 segments, but not with 8. */
     private void replaceShard(int segmentCount) {
+        replaceShard(segmentCount, 4000);
+    }
+
+    /** Sets the lowest {@code table.max_memory} from which the controller computes {@code rowCapacity}. */
+    private void replaceShard(int segmentCount, int rowCapacity) {
+        int peakCount = new MemoryShare(rowCapacity, segmentCount).getPeakCount();
+        long maxBytes = segmentCount * shard.owner.getLayout().computeSegmentBytes(peakCount) * 10 / 9;
         shard.close();
-        shard = new TestShard(16, new TableSettings(segmentCount, 0, 0, UpdateEncoding.INT4));
+        shard = new TestShard(16, new TableSettings(segmentCount, 0, maxBytes, UpdateEncoding.INT4));
     }
 
     private void assertMemoryWithinCapacity() {
@@ -361,19 +354,17 @@ class RowOperationTest {
         for (ShardTable table : List.of(shard.owner, shard.replica)) {
             assertThat(table.getSizeBytes() - table.getStore().getIndexBytes())
                     .isLessThanOrEqualTo(segmentCount
-                            * TableLayout.computeRunBytes(
+                            * TableLayout.computePageBytes(
                                     peakCount, table.getLayout().getRowBytes()));
             assertThat(table.getSizeBytes())
                     .isLessThanOrEqualTo(segmentCount * table.getLayout().computeSegmentBytes(peakCount));
-        }
-        if (segmentCount == 8) {
-            assertThat(shard.replica.getStore().getMaxRowIndexLimit()).isLessThanOrEqualTo(peakCount);
         }
     }
 
     private void verifyTrainingBesideOneFullSegment() {
         var rows = new RowValuesBuilder(ROW_LENGTH);
-        listIdsOfFirstSegment(4000).forEach(id -> rows.addRow(1, id, createWeights(1), 0, 0, 0));
+        listIdsOfFirstSegment(1000 * shard.settings.segmentCount())
+                .forEach(id -> rows.addRow(1, id, createWeights(1), 0, 0, 0));
         applyOperation(
                 shard, RowOperation.newBuilder().setWrittenRows(rows.takeRows()).build(), 4000);
         shard.getEncoder().setRowCapacity(4000);

@@ -6,10 +6,10 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.table.Key;
 import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TestShard;
 import dev.tuvalu.table.codec.UpdateEncoding;
 import dev.tuvalu.table.eviction.MemoryShare;
-import dev.tuvalu.table.memory.RowPages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SegmentCompactorTest {
     private static final int ROW_CAPACITY = 4000;
     private static final int SEGMENT_COUNT = 4;
-    private static final int MAX_PAGE_COUNT =
-            SEGMENT_COUNT * RowPages.countRuns(new MemoryShare(ROW_CAPACITY, SEGMENT_COUNT).getPeakCount());
+    private static final int MAX_PAGE_COUNT = SEGMENT_COUNT
+            * Math.ceilDiv(new MemoryShare(ROW_CAPACITY, SEGMENT_COUNT).getPeakCount(), TableLayout.MAX_ROWS_PER_PAGE);
 
     @ParameterizedTest
     @CsvSource({"INT4, 100", "INT4, 700", "ABSOLUTE, 300"})

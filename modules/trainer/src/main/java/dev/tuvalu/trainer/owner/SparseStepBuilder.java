@@ -112,7 +112,6 @@ final class SparseStepBuilder implements StepBuilder {
                 ShardTable.decodeActiveRowLimit(cluster.getView().getPlacement().getActiveRowLimit()));
         encoder.setRowCapacity(getRowCapacity(step));
         encoder.setMemoryCapacity(getMemoryCapacity());
-        encoder.setRestoreIncomplete(step.getOperationState().hasIncompleteRestore());
         // Expiry trails the shard clock by the copy's age, so every event acknowledged within a row's TTL precedes it.
         encoder.resumeExpiry(
                 step.getExpiryScan(), Math.ceilDiv(loop.getNanos() - ageProvedNanos.getAsLong(), 1_000_000));
