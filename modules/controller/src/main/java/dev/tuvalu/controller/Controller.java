@@ -341,7 +341,7 @@ public final class Controller {
                 .filter(liveness::isExpectedBack)
                 .collect(Collectors.toSet());
         Plan next = planner.get().computePlan(plan, new Observation(name, nodes, reserved));
-        next = capacityPlanner.addRowCapacity(plan, next, nodes, nowNanos);
+        next = capacityPlanner.addRowCapacity(plan, next, nodes, loop.getUnixMillis());
         next = recorder.addRecord(plan.placement(), next, nodes, nowNanos);
         next = ChangeHistory.addChanges(plan.placement(), next, nodes, loop.getUnixMillis());
         next = next.withStartTime(

@@ -4,6 +4,7 @@ import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.NodeReport;
+import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.service.RowService;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A replica: keeps the copies that the placement assigns to it, relays their steps and serves requests. Placement
@@ -154,12 +156,30 @@ public final class ReplicaNode {
         return readView != null && readView.table() != null && readView.table().hasDormantRows();
     }
 
+    /** A replica without a disk reads from the trainers while no replica with one has the shard, so that their loss stops no scoring. */
+    private List<String> listReadSources(ClusterView view, Routes routes, int shard) {
+        List<String> peers = routes.listPeers(shard);
+        boolean hasDisk =
+                memory.getDisk().filter(disk -> disk.getMaxBytes() > 0).isPresent();
+        if (!peers.isEmpty()
+                || hasDisk
+                || scorerSettings.isScorer()
+                || view.getPlacement().getShardMemoryCapacity() == 0) {
+            return peers;
+        }
+        ShardAssignment assignment = view.getShard(shard);
+        return Stream.concat(assignment.getStandbysList().stream(), Stream.of(assignment.getOwner()))
+                .filter(assignment.getLoadedList()::contains)
+                .toList();
+    }
+
     private void applyPlacement() {
         ClusterView view = cluster.getView();
 
         var routes = new Routes(view, context.name(), settings.get().relayFanout());
-        peersByShard =
-                IntStream.range(0, shardCount).mapToObj(routes::listPeers).toList();
+        peersByShard = IntStream.range(0, shardCount)
+                .mapToObj(shard -> listReadSources(view, routes, shard))
+                .toList();
         for (int shard = 0; shard < shardCount; shard++) {
             if (isShardNeeded(shard)) {
                 HeldShard held = heldShards.computeIfAbsent(shard, this::addShard);

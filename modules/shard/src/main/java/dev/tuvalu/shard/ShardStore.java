@@ -132,6 +132,7 @@ public final class ShardStore {
                 .setMaxTableBytes(budget.limitBytes())
                 .setMaxDiskBytes(
                         budget.memory().getDisk().map(DormantDisk::getMaxBytes).orElse(0L))
+                .setShardRowCount(findMaxRowCount())
                 .setHasDormantRows(countDormantRows() > 0)
                 .setReplicaShardBytes(findMaxShardBytes(ShardTable::getReplicaSizeBytes))
                 .setTrainerRowBytes(

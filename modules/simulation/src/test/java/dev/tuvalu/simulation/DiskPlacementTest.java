@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The placement of copies on nodes whose disks are absent, full or small. */
 class DiskPlacementTest {
@@ -102,11 +102,9 @@ class DiskPlacementTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Rows are demoted although only one of two trainers has a disk",
-            withExceptions = AssertionError.class)
     void trainingContinuesAfterTheLossOfTheOnlyTrainerWithADisk() {
         var scenario = Scenario.startIdle(TWO_TRAINERS);
+        scenario.cluster.getHistory().allowUnusedDisks();
         scenario.cluster.getNode("trainer-1").restartWithOverrides("table.max_disk=0");
         scenario.awaitStableCluster();
         trainIds(scenario, 0, 3000);
@@ -115,6 +113,33 @@ class DiskPlacementTest {
 
         trainIds(scenario, 0, BATCH_SIZE);
         assertThat(listSparseOwners(scenario)).containsOnly("trainer-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void scoringContinuesAfterTheLossOfTheOnlyReplicaWithADisk(int servingCopies) {
+        var scenario =
+                Scenario.startIdle(TWO_TRAINERS.withReplicas(2).withOverrides("serving.copies=" + servingCopies));
+        SimulatedNode survivor = scenario.cluster.getNode("replica-1");
+        survivor.restartWithOverrides("table.max_disk=0");
+        scenario.awaitStableCluster();
+        trainIds(scenario, 0, 3000);
+        scenario.cluster.runUntil(
+                "the shards are handed over",
+                () -> survivor.getAdmin().getStatus().getShardsCount() == 0,
+                Scenario.TIMEOUT);
+
+        scenario.cluster.getNode("replica-0").getProcess().crash();
+        Token token = scenario.sendBatch(3000);
+        scenario.simulator.runFor(ofSeconds(4));
+
+        for (int round = 0; round < 10; round++) {
+            assertThat(survivor.isReady()).isTrue();
+            assertThatNoException().isThrownBy(() -> scenario.readEveryShard(survivor, false));
+            assertThat(scenario.readClip(survivor, 1, token).getPresent(0)).isTrue();
+            assertThat(scenario.readClip(survivor, 3000, token).getPresent(0)).isTrue();
+            scenario.simulator.runFor(ofSeconds(5));
+        }
     }
 
     /** With an {@code endId} of 1300, the backlog of the full disk is still below its limit when the drain starts. */
@@ -275,9 +300,6 @@ class DiskPlacementTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The reserve for one file does not cover every write",
-            withExceptions = AssertionError.class)
     void diskWithFourFilesHasNoFailedWriteAtTheRowCapacity() {
         var scenario = Scenario.startIdle(TWO_TRAINERS.withOverrides("table.max_disk=1MiB"));
 

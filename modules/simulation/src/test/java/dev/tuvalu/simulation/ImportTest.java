@@ -15,6 +15,7 @@ import dev.tuvalu.snapshot.ModelRestorer;
 import dev.tuvalu.snapshot.RowImporter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -82,8 +83,8 @@ class ImportTest {
         SimulatedCluster cluster = fixture.scenario.cluster;
         cluster.listNodes(Role.TRAINER)
                 .subList(1, 4)
-                .forEach(node -> cluster.runUntil(
-                        "the drain finishes", () -> node.getAdmin().drainNode().getDrained(), Scenario.TIMEOUT));
+                .forEach(node -> node.getProcess().crash());
+        fixture.scenario.simulator.runFor(Duration.ofSeconds(10));
         long rowCount = 12 * cluster.getView().getPlacement().getShardGrowthLimit();
         assertThat(rowCount).isPositive();
         var source = new LifecycleFixture(directory);

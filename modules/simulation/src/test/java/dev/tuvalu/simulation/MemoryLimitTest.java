@@ -68,11 +68,14 @@ class MemoryLimitTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void losingOrDrainingOneOfThreeTrainersAtTwoThirdsOfTheirMemoryEvictsNothing(boolean drains) {
+    void losingOrDrainingOneOfThreeTrainersJustBelowTheCapacityEvictsNothing(boolean drains) {
         var scenario = Scenario.startIdle(createSpec(3, 2, "cluster.shards=12").withOverrides("table.segments=1"));
         SimulatedNode lost = scenario.cluster.getNode("trainer-0");
-        while (lost.getAdmin().getStatus().getTableBytes() < MAX_MEMORY_BYTES * 2 / 3) {
-            trainNewIds(scenario, BATCH_SIZE);
+        long maxRowCount = scenario.cluster.getView().getPlacement().getShardRowCapacity() - 50;
+        while (streamStatuses(scenario, Role.TRAINER)
+                .flatMap(status -> status.getShardsList().stream())
+                .allMatch(shard -> shard.getRowCount() < maxRowCount)) {
+            trainNewIds(scenario, 20);
         }
 
         if (drains) {
@@ -121,17 +124,13 @@ class MemoryLimitTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"restarted", "replaced", "removed", "drained and removed"})
+    @ValueSource(strings = {"restarted", "replaced", "removed"})
     void outageOfSeveralTrainersPausesTrainingInsteadOfEvicting(String resolution) {
         var scenario = Scenario.startIdle(
                 createSpec(4, 8, "cluster.shards=12").withOverrides("table.segments=1", "serving.copies=1"));
         SimulatedNode survivor = scenario.cluster.getNode("trainer-0");
         long capacity = survivor.getAdmin().getStatus().getRowCapacity();
         List<SimulatedNode> lost = scenario.cluster.listNodes(Role.TRAINER).subList(1, 4);
-        if (resolution.startsWith("drained")) {
-            lost.forEach(node -> scenario.cluster.runUntil(
-                    "the drain finishes", () -> node.getAdmin().drainNode().getDrained(), Scenario.TIMEOUT));
-        }
         lost.forEach(node -> node.getProcess().crash());
         scenario.simulator.runFor(ofSeconds(10));
 
@@ -163,9 +162,77 @@ class MemoryLimitTest {
         scenario.verifyConvergence();
 
         assertThat(countOwnedRows(scenario))
-                .isGreaterThanOrEqualTo(resolution.endsWith("removed") ? pausedRowCount : 4 * nextId);
+                .isGreaterThanOrEqualTo(resolution.equals("removed") ? pausedRowCount : 4 * nextId);
         assertThat(survivor.getAdmin().getStatus().getCapacityError()).isEmpty();
         assertWithinLimit(scenario, Role.TRAINER);
+    }
+
+    @Test
+    void drainedTrainersLeaveTheCapacitySoThatTrainingNeverPauses() {
+        var scenario = Scenario.startIdle(
+                createSpec(4, 8, "cluster.shards=12").withOverrides("table.segments=1", "serving.copies=1"));
+        SimulatedNode survivor = scenario.cluster.getNode("trainer-0");
+        long capacity = survivor.getAdmin().getStatus().getRowCapacity();
+        List<SimulatedNode> drained = scenario.cluster.listNodes(Role.TRAINER).subList(1, 4);
+        drained.forEach(node -> drainAndStop(scenario, node));
+
+        while (4 * nextId < capacity) {
+            trainNewIds(scenario, 500);
+        }
+
+        assertThat(countOwnedRows(scenario))
+                .isEqualTo(survivor.getAdmin().getStatus().getRowCapacity())
+                .isLessThan(capacity);
+        assertWithinLimit(scenario, Role.TRAINER);
+        assertThat(survivor.getAdmin().removeNode("trainer-1"))
+                .as("the plan knows the drained trainer")
+                .isFalse();
+        scenario.cluster.runUntil(
+                "the trainer is removed", () -> survivor.getAdmin().removeNode("trainer-1"), Scenario.TIMEOUT);
+    }
+
+    @Test
+    void replacementOfATrainerOfAFullModelSurvivesTheLossOfAnother() {
+        var scenario = Scenario.startIdle(
+                createSpec(2, 8, "cluster.shards=12").withOverrides("table.segments=1", "serving.copies=1"));
+        fillToCapacity(scenario);
+        long rowCount = countOwnedRows(scenario);
+        scenario.cluster.addNode(Role.TRAINER);
+        scenario.awaitStableCluster();
+        drainAndStop(scenario, scenario.cluster.getNode("trainer-1"));
+
+        trainNewIds(scenario, 2000);
+        scenario.cluster.getNode("trainer-0").getProcess().crash();
+        trainNewIds(scenario, BATCH_SIZE);
+
+        assertThat(countOwnedRows(scenario)).isEqualTo(rowCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rollingRestartAfterAScaleOutEvictsNothing(boolean drains) {
+        var scenario = Scenario.startIdle(
+                createSpec(2, 8, "cluster.shards=12").withOverrides("table.segments=1", "serving.copies=1"));
+        fillToCapacity(scenario);
+        scenario.cluster.addNode(Role.TRAINER);
+        scenario.awaitStableCluster();
+        long lostCount = 4 * nextId - countOwnedRows(scenario);
+        trainNewIds(scenario, BATCH_SIZE);
+
+        for (SimulatedNode trainer : scenario.cluster.listNodes(Role.TRAINER)) {
+            if (drains) {
+                drainAndStop(scenario, trainer);
+            } else {
+                trainer.requestStop();
+            }
+            scenario.cluster.runUntil(
+                    "the trainer exits", () -> !trainer.getProcess().isAlive(), Scenario.TIMEOUT);
+            trainNewIds(scenario, BATCH_SIZE);
+            trainer.getProcess().restart();
+            scenario.awaitStableCluster();
+        }
+
+        assertThat(countOwnedRows(scenario)).isEqualTo(4 * nextId - lostCount);
     }
 
     @Test
@@ -237,6 +304,13 @@ class MemoryLimitTest {
         assertThat(getCapacityError(scenario)).isEmpty();
         assertThat(scenario.cluster.getView().getShard(0).getReplicasCount()).isEqualTo(4);
         assertThat(failures).isEmpty();
+    }
+
+    private static void drainAndStop(Scenario scenario, SimulatedNode node) {
+        scenario.cluster.runUntil(
+                "the drain finishes", () -> node.getAdmin().drainNode().getDrained(), Scenario.TIMEOUT);
+        node.getProcess().crash();
+        scenario.simulator.runFor(ofSeconds(5));
     }
 
     private static String getCapacityError(Scenario scenario) {

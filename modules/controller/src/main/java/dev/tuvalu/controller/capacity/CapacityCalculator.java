@@ -21,9 +21,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Computes the rows per shard that one resource of the nodes holds, memory or disks, also after the loss of one machine.
+ * Computes the rows per shard that one resource of the nodes holds, memory or disks, also after the loss of one machine or zone.
  *
  * @param trainerCopies the trainers that must hold each shard: 2, or 1 if the standbys may be given up
+ * @param coversZones whether a whole zone may be lost
  * @param settingKey names the resource's limit, which the nodes give as {@code max_table_bytes}
  * @param countRows converts the bytes of one copy to rows
  */
@@ -31,6 +32,7 @@ record CapacityCalculator(
         int shardCount,
         int trainerCopies,
         int servingCopies,
+        boolean coversZones,
         TableLayout trainerLayout,
         TableLayout replicaLayout,
         String settingKey,
@@ -50,9 +52,10 @@ record CapacityCalculator(
                 computeReplicaCapacity(filterByRole(nodes, Role.REPLICA)));
     }
 
-    /** The same, but at most what the owners of {@code placement} hold. */
-    Optional<Capacity> computeCurrentCapacity(List<NodeMemory> nodes, Placement placement) {
-        return selectLower(computeCapacity(nodes), computeOwnerCapacity(filterByRole(nodes, Role.TRAINER), placement));
+    /** Lists the sets of {@code nodes} that may fail together. Nothing could survive the loss of the only zone. */
+    List<List<NodeMemory>> listFailureDomains(List<NodeMemory> nodes) {
+        return Stream.concat(groupNodes(nodes, NodeMemory::getMachine).stream(), listZones(nodes).stream())
+                .toList();
     }
 
     /**
@@ -74,13 +77,13 @@ record CapacityCalculator(
     }
 
     /**
-     * A trainer holds an equal part of the owners and standbys, or of the owners alone once the largest machine is lost,
-     * and one more copy for a move. The standbys of a lost machine are replaced only as far as they fit.
+     * A trainer holds an equal part of the owners and standbys, or of the owners alone once the largest machine or zone is lost,
+     * and one more copy for a move. The lost standbys are replaced only as far as they fit.
      */
     private int countTrainerShards(List<NodeMemory> trainers, int copies) {
-        int largestMachineSize =
-                groupByMachine(trainers).stream().mapToInt(List::size).max().orElse(0);
-        int survivorCount = trainers.size() - largestMachineSize;
+        int largestDomainSize =
+                listFailureDomains(trainers).stream().mapToInt(List::size).max().orElse(0);
+        int survivorCount = trainers.size() - largestDomainSize;
         int copyCount = Math.max(
                 Math.ceilDiv(copies * shardCount, Math.max(1, trainers.size())),
                 survivorCount == 0 ? 0 : Math.ceilDiv(shardCount, survivorCount));
@@ -96,7 +99,8 @@ record CapacityCalculator(
      * After the loss of several machines, an owner stops growing before it exceeds its node's memory. A trainer that has only taken
      * over the shards of which it was the standby does not lower the capacity.
      */
-    private Optional<Capacity> computeOwnerCapacity(List<NodeMemory> trainers, Placement placement) {
+    Optional<Capacity> computeOwnerCapacity(List<NodeMemory> nodes, Placement placement) {
+        List<NodeMemory> trainers = filterByRole(nodes, Role.TRAINER);
         Multiset<String> ownedCounts = HashMultiset.create(
                 Lists.transform(placement.getShardsList().subList(0, shardCount), ShardAssignment::getOwner));
         int plannedCount = countTrainerShards(trainers, ShardPlanner.COPY_COUNT);
@@ -114,20 +118,47 @@ record CapacityCalculator(
         if (replicas.isEmpty() || replicas.stream().anyMatch(replica -> replica.getMaxTableBytes() == 0)) {
             return Optional.empty();
         }
-        List<List<Long>> machines = groupByMachine(replicas).stream()
-                .map(machine -> Lists.transform(machine, NodeMemory::getMaxTableBytes))
-                .toList();
+        long machineBytes = ReplicaMemory.computeMaxShardBytes(
+                listLimits(groupNodes(replicas, NodeMemory::getMachine)), shardCount, servingCopies);
+        long zoneBytes = computeZoneShardBytes(listLimits(listZones(replicas)));
         return Optional.of(new Capacity(
-                countRows.applyAsLong(
-                        replicaLayout, ReplicaMemory.computeMaxShardBytes(machines, shardCount, servingCopies)),
+                countRows.applyAsLong(replicaLayout, Math.min(machineBytes, zoneBytes)),
                 settingKey
-                        + " = %d bytes in total on %d replicas, with serving.copies = %d"
+                        + " = %d bytes in total on %d replicas, with serving.copies = %d%s"
                                 .formatted(
                                         replicas.stream()
                                                 .mapToLong(NodeMemory::getMaxTableBytes)
                                                 .sum(),
                                         replicas.size(),
-                                        servingCopies)));
+                                        servingCopies,
+                                        zoneBytes < machineBytes ? " and the loss of a zone" : "")));
+    }
+
+    /** Returns the largest shard size at which two zones hold a copy each. A single copy must fit without the largest zone. */
+    private long computeZoneShardBytes(List<List<Long>> zones) {
+        if (zones.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (servingCopies == 1) {
+            return ReplicaMemory.computeMaxShardBytes(zones, shardCount, 1);
+        }
+        return zones.stream()
+                .map(zone -> ReplicaMemory.computeMaxShardBytes(List.of(zone), shardCount, 1))
+                .sorted(Comparator.reverseOrder())
+                .toList()
+                .get(1);
+    }
+
+    /** Returns no zone, or at least two. */
+    private Collection<List<NodeMemory>> listZones(List<NodeMemory> nodes) {
+        Collection<List<NodeMemory>> zones = groupNodes(nodes, NodeMemory::getZone);
+        return coversZones && zones.size() > 1 ? zones : List.of();
+    }
+
+    private static List<List<Long>> listLimits(Collection<List<NodeMemory>> groups) {
+        return groups.stream()
+                .map(group -> Lists.transform(group, NodeMemory::getMaxTableBytes))
+                .toList();
     }
 
     private static Optional<Capacity> findSmallestCapacity(
@@ -150,9 +181,10 @@ record CapacityCalculator(
         return nodes.stream().filter(node -> node.getRole() == role).toList();
     }
 
-    private static Collection<List<NodeMemory>> groupByMachine(List<NodeMemory> nodes) {
+    private static Collection<List<NodeMemory>> groupNodes(
+            List<NodeMemory> nodes, Function<NodeMemory, String> getKey) {
         return nodes.stream()
-                .collect(Collectors.groupingBy(NodeMemory::getMachine, TreeMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(getKey, TreeMap::new, Collectors.toList()))
                 .values();
     }
 }

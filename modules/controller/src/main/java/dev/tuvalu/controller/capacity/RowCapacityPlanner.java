@@ -3,34 +3,32 @@ package dev.tuvalu.controller.capacity;
 import dev.tuvalu.controller.capacity.CapacityCalculator.Capacity;
 import dev.tuvalu.controller.membership.LiveNode;
 import dev.tuvalu.controller.placement.Plan;
-import dev.tuvalu.controller.placement.ShardPlanner;
 import dev.tuvalu.controller.proto.NodeMemory;
-import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Placement;
-import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TableSettings;
-import dev.tuvalu.table.dormant.FileLayout;
-import dev.tuvalu.table.dormant.RowShape;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
-import java.util.function.ToLongBiFunction;
-import java.util.function.ToLongFunction;
 
 /**
- * Computes the row count of a shard at which its owner starts to demote, and that at which it starts to evict: the highest at which the nodes of the {@link
- * MemoryRegistry} hold their copies and can absorb the loss of one machine. See journal/memory-limit.md.
+ * Computes the row count of a shard at which its owner starts to demote, and that at which it starts to evict: the highest at which the {@link
+ * CapacityMembers} hold their copies and can absorb the loss of one machine or zone. It keeps no state beside the plan.
+ *
+ * <ul>
+ *   <li>A limit falls only to what all members hold, so an absent node evicts no row.
+ *   <li>It rises only to what the staying members hold, so the replacement of an absent or draining node does not enlarge the model.
+ *   <li>The cluster begins to budget for zones, and begins or ceases to use the disks of only some nodes, only if the stored model fits.
+ * </ul>
+ *
+ * See journal/declared-capacity.md.
  */
 public final class RowCapacityPlanner {
-    /** The summaries of files take at most this fraction of a node's memory, which can leave a part of its disk unused. */
-    private static final int MEMORY_PER_SUMMARIES = 3;
+    /** The time in which a drained node may be restarted. */
+    static final Duration RESTART_GRACE = Duration.ofMinutes(10);
 
-    /** Tables may exceed the capacity by this fraction without reaching the level at which a node discards a copy. */
-    private static final double SPARE_MEMORY_FRACTION = 0.05;
-
-    private final MemoryRegistry registry = new MemoryRegistry();
     private final int shardCount;
     private final IntSupplier servingCopiesSupplier;
     private final TableLayout trainerLayout;
@@ -43,183 +41,117 @@ public final class RowCapacityPlanner {
         this.replicaLayout = tableSettings.createLayout(schema, false);
     }
 
-    /** Returns {@code next} with the registered nodes that follow those of {@code previous}, and their row capacity. */
-    public Plan addRowCapacity(Plan previous, Plan next, List<LiveNode> liveNodes, long nowNanos) {
-        List<NodeMemory> nodes = registry.updateNodes(markRemovedNodes(previous), liveNodes, nowNanos);
-        Placement.Builder placement = next.placement().toBuilder();
-        CapacityCalculator memory =
-                createCalculator("table.max_memory", ShardPlanner.COPY_COUNT, TableLayout::computeRowCapacity);
-        memory.computeCapacity(nodes)
-                .ifPresent(capacity -> placement
-                        .setShardRowCapacity(capacity.shardRowCount())
-                        .setRowCapacityReason(capacity.reason()));
-        // Once rows are dormant, only these nodes hold sparse shards.
-        List<NodeMemory> diskNodes =
-                nodes.stream().filter(node -> node.getMaxDiskBytes() > 0).toList();
-        List<NodeMemory> rowMemories =
-                replaceLimits(diskNodes, node -> node.getMaxTableBytes() - computeSummaryBytes(node));
-        Optional<Capacity> resident = memory.computeCapacity(rowMemories);
-        if (resident.isPresent() && shouldUseDisks(previous.placement(), nodes, liveNodes, resident.get())) {
-            // After the loss of several machines, the owners demote more rows instead of evicting any.
-            long memoryRowCount = memory.computeCurrentCapacity(rowMemories, next.placement())
-                    .orElseThrow()
-                    .shardRowCount();
-            computeDormantCapacity(diskNodes, liveNodes)
-                    .ifPresent(dormant -> addDisks(placement, resident.get(), dormant, memoryRowCount));
+    /** Returns {@code next} with the members that follow those of {@code previous}, and their row capacity. */
+    public Plan addRowCapacity(Plan previous, Plan next, List<LiveNode> liveNodes, long unixMillis) {
+        Placement before = previous.placement();
+        ModelSize model = ModelSize.readReports(liveNodes, shardCount);
+        CapacityMembers members = releaseDrainedNodes(
+                CapacityMembers.updateMembers(previous, liveNodes, unixMillis), model, before, unixMillis);
+        List<NodeMemory> nodes = members.listAll();
+        LimitCalculator calculator = createCalculator(model, /* coversZones= */ false);
+        CapacityLimits limits = selectLimits(calculator, nodes, before);
+        String zoneWarning = "";
+        if (hasZones(nodes)) {
+            LimitCalculator zoneCalculator = createCalculator(model, /* coversZones= */ true);
+            CapacityLimits zoneLimits = selectLimits(zoneCalculator, nodes, before);
+            if (before.getCapacityCoversZones() || fitsModel(model, zoneLimits, limits)) {
+                calculator = zoneCalculator;
+                limits = zoneLimits;
+            } else if (model.isComplete()) {
+                zoneWarning = "; the model is too large for the loss of a zone, which allows %d rows per shard (%s)"
+                        .formatted(zoneLimits.rowCount(), zoneLimits.reason());
+            }
         }
-        if (placement.getShardMemoryCapacity() == 0) {
-            memory.computeCurrentCapacity(nodes, next.placement())
-                    .filter(current -> current.shardRowCount() < placement.getShardRowCapacity())
-                    .ifPresent(current -> limitGrowth(placement, previous.placement(), current));
-        }
-        return new Plan(placement.build(), next.assignments(), nodes);
-    }
-
-    /** Trainers that join raise the capacity only as they take shards over, because a full table would otherwise pause. */
-    private static void limitGrowth(Placement.Builder placement, Placement previous, Capacity current) {
-        if (current.shardRowCount() >= previous.getShardRowCapacity()) {
-            placement.setShardRowCapacity(current.shardRowCount()).setRowCapacityReason(current.reason());
-        } else {
+        Placement.Builder placement = next.placement().toBuilder().setCapacityCoversZones(calculator.coversZones());
+        if (limits.rowCount() != Long.MAX_VALUE) {
+            CapacityLimits staying = limits.usesDisks()
+                    ? calculator.computeDiskLimits(members.listStaying())
+                    : calculator.computeMemoryLimits(members.listStaying());
             placement
-                    .setShardRowCapacity(Math.min(placement.getShardRowCapacity(), previous.getShardRowCapacity()))
-                    .setShardGrowthLimit(current.shardRowCount());
+                    .setShardRowCapacity(limitRise(limits.rowCount(), staying.rowCount(), before.getShardRowCapacity()))
+                    .setShardMemoryCapacity(limitRise(
+                            limits.memoryRowCount(), staying.memoryRowCount(), before.getShardMemoryCapacity()))
+                    .setRowCapacityReason(limits.reason() + zoneWarning);
+            limitOwners(
+                    placement, before, calculator.computeOwnerCapacity(nodes, limits.usesDisks(), next.placement()));
         }
+        return new Plan(placement.build(), next.assignments(), members.stored());
     }
 
     /**
-     * Returns the dormant rows for which the disks have space, and whose summaries fit beside the memory that
-     * rows have taken. Those can exceed their part of it, as after the removal of a trainer; standbys are then given up rather than rows.
+     * A drained node leaves at once, so that a model that fits on the others never outgrows them. If a growing model has already
+     * outgrown them, that would only start evictions, so the node first has {@link #RESTART_GRACE} to return.
      */
-    private Optional<Capacity> computeDormantCapacity(List<NodeMemory> diskNodes, List<LiveNode> liveNodes) {
-        CapacityCalculator files = createCalculator(
-                "usable table.max_disk",
-                ShardPlanner.COPY_COUNT,
-                (layout, bytes) -> FileLayout.computeRowCapacity(layout.getRowShape(), layout.segmentCount(), bytes));
-        CapacityCalculator summaries = createCalculator(
-                "file summaries beside the allocated rows, in table.max_memory",
-                /* trainerCopies= */ 1,
-                (layout, bytes) -> countSummarizedRows(layout, bytes, liveNodes));
-        return CapacityCalculator.selectLower(
-                files.computeCapacity(replaceLimits(
-                        diskNodes,
-                        node -> computeUsableDiskBytes(node, files.computeRewritableDiskBytes(node, diskNodes)))),
-                summaries.computeCapacity(diskNodes));
-    }
-
-    private long countSummarizedRows(TableLayout layout, long copyBytes, List<LiveNode> liveNodes) {
-        // Both overestimate: rows are counted in whole runs, and a trainer's copy is larger than a replica's.
-        double allocatedFraction = Math.min(
-                (double) countAllocatedRows(liveNodes) / layout.computeRowCapacity(copyBytes),
-                (double) findAllocatedBytes(liveNodes) / Math.max(1, copyBytes));
-        double freeFraction = Math.max(0, 1 - allocatedFraction);
-        return (long) ((freeFraction + SPARE_MEMORY_FRACTION)
-                * copyBytes
-                / FileLayout.getSummaryBytesPerRow(layout.getRowShape()));
-    }
-
-    /**
-     * A node without a disk cannot hold a shard that has dormant rows. It must not cause their eviction, so the disks stay in use while
-     * the other nodes can do its work.
-     */
-    private boolean shouldUseDisks(
-            Placement previous, List<NodeMemory> nodes, List<LiveNode> liveNodes, Capacity resident) {
-        if (nodes.stream().allMatch(node -> node.getMaxDiskBytes() > 0)
-                || liveNodes.stream().anyMatch(node -> node.getReport().getHasDormantRows())) {
-            return true;
+    private CapacityMembers releaseDrainedNodes(
+            CapacityMembers members, ModelSize model, Placement previous, long unixMillis) {
+        CapacityMembers remaining = members.releaseDrainedNodes(Long.MAX_VALUE);
+        if (remaining.equals(members)) {
+            return members;
         }
-        boolean hasEnoughDisks = hasDisk(nodes, Role.TRAINER) && hasDisk(nodes, Role.REPLICA);
-        boolean isModelLoaded = liveNodes.stream()
-                        .filter(node -> node.getMember().getRole() == Role.TRAINER)
-                        .flatMap(node -> node.getReport().getLoadedShardsList().stream())
-                        .distinct()
-                        .count()
-                > shardCount;
-        // While the nodes of a full model get or lose their disks one after another, its rows must stay in memory.
-        boolean startsDemotion = countAllocatedRows(liveNodes) > resident.shardRowCount()
-                && (previous.getShardMemoryCapacity() == 0
-                        || resident.shardRowCount() < previous.getShardMemoryCapacity());
-        // A shard that no trainer has loaded may have dormant rows.
-        return isModelLoaded ? hasEnoughDisks && !startsDemotion : previous.getShardMemoryCapacity() > 0;
+        CapacityLimits limits =
+                selectLimits(createCalculator(model, previous.getCapacityCoversZones()), remaining.listAll(), previous);
+        boolean mayStartEvictions = !model.isComplete()
+                || (model.rowCount() > limits.rowCount() && model.rowCount() < previous.getShardRowCapacity());
+        return mayStartEvictions ? members.releaseDrainedNodes(unixMillis - RESTART_GRACE.toMillis()) : remaining;
     }
 
-    /** Returns true for a role without nodes too. */
-    private static boolean hasDisk(List<NodeMemory> nodes, Role role) {
-        List<NodeMemory> members = CapacityCalculator.filterByRole(nodes, role);
-        return members.isEmpty() || members.stream().anyMatch(node -> node.getMaxDiskBytes() > 0);
+    /** The previous placement records whether the disks are in use. */
+    private static CapacityLimits selectLimits(LimitCalculator calculator, List<NodeMemory> nodes, Placement previous) {
+        CapacityLimits disks = calculator.computeDiskLimits(nodes);
+        ModelSize model = calculator.model();
+        if (LimitCalculator.filterDiskNodes(nodes).size() == nodes.size() || model.hasDormantRows()) {
+            return disks;
+        }
+        long previousCount = previous.getShardMemoryCapacity();
+        if (!model.isComplete()) {
+            // A shard that no trainer has loaded may have dormant rows.
+            return previousCount > 0 ? disks : calculator.computeMemoryLimits(nodes);
+        }
+        // The first demotion takes every shard from the nodes without a disk. Only growth may cause it, and no rolling
+        // change of the disks.
+        boolean keepsRowsInMemory = model.rowCount() <= disks.memoryRowCount()
+                || (previousCount > 0 && previousCount <= disks.memoryRowCount());
+        return calculator.hasRedundantDisks(nodes) && keepsRowsInMemory ? disks : calculator.computeMemoryLimits(nodes);
     }
 
-    /** Returns the rows for which the largest shard has allocated memory. A table reuses that memory, but never frees it. */
-    private long countAllocatedRows(List<LiveNode> liveNodes) {
-        return trainerLayout.computeRowCapacity(findAllocatedBytes(liveNodes));
+    private static boolean hasZones(List<NodeMemory> nodes) {
+        return nodes.stream().noneMatch(node -> node.getZone().isEmpty())
+                && nodes.stream().map(NodeMemory::getZone).distinct().count() > 1;
     }
 
-    private static long findAllocatedBytes(List<LiveNode> liveNodes) {
-        return liveNodes.stream()
-                .mapToLong(node -> node.getReport().getTrainerRowBytes())
-                .max()
-                .orElse(0);
+    /** Returns whether a change from {@code current} to {@code next} lowers no limit, or leaves the model room to grow. */
+    private static boolean fitsModel(ModelSize model, CapacityLimits next, CapacityLimits current) {
+        return (next.rowCount() >= current.rowCount() && next.memoryRowCount() >= current.memoryRowCount())
+                || (model.isComplete() && model.rowCount() < next.rowCount());
     }
 
-    private static void addDisks(
-            Placement.Builder placement, Capacity resident, Capacity dormant, long memoryRowCount) {
-        // A shard that demotes rows leaves up to a quarter of its memory free.
-        long rowCount = resident.shardRowCount() / 4 * 3 + dormant.shardRowCount();
-        if (rowCount > placement.getShardRowCapacity()) {
-            placement
-                    .setShardMemoryCapacity(memoryRowCount)
-                    .setShardRowCapacity(rowCount)
-                    .setRowCapacityReason(resident.reason() + "; " + dormant.reason());
+    /** A {@code previousCount} of 0 was no limit. */
+    private static long limitRise(long memberCount, long stayingCount, long previousCount) {
+        return previousCount == 0 ? memberCount : Math.min(memberCount, Math.max(previousCount, stayingCount));
+    }
+
+    /** An owner that has more shards than planned demotes more rows, or else pauses. It evicts none. */
+    private static void limitOwners(Placement.Builder placement, Placement previous, Optional<Capacity> ownerCapacity) {
+        long ownerCount = ownerCapacity.map(Capacity::shardRowCount).orElse(Long.MAX_VALUE);
+        if (placement.getShardMemoryCapacity() > 0) {
+            placement.setShardMemoryCapacity(Math.min(placement.getShardMemoryCapacity(), ownerCount));
+        } else if (ownerCount < placement.getShardRowCapacity()) {
+            // Trainers that join raise the capacity only as they take shards over, because a full table would otherwise
+            // pause.
+            if (ownerCount >= previous.getShardRowCapacity()) {
+                placement
+                        .setShardRowCapacity(ownerCount)
+                        .setRowCapacityReason(ownerCapacity.orElseThrow().reason());
+            } else {
+                placement
+                        .setShardRowCapacity(Math.min(placement.getShardRowCapacity(), previous.getShardRowCapacity()))
+                        .setShardGrowthLimit(ownerCount);
+            }
         }
     }
 
-    private long computeUsableDiskBytes(NodeMemory node, double diskBytes) {
-        if (node.getMaxTableBytes() == 0) {
-            return (long) diskBytes;
-        }
-        return (long) Math.min(diskBytes, (computeSummaryBytes(node) + 1) * getFileBytesPerSummaryByte(node));
-    }
-
-    /** Returns the part of a node's memory that is kept for the summaries of its files. */
-    private long computeSummaryBytes(NodeMemory node) {
-        return (long) Math.min(
-                (double) node.getMaxTableBytes() / MEMORY_PER_SUMMARIES,
-                node.getMaxDiskBytes() / getFileBytesPerSummaryByte(node));
-    }
-
-    private double getFileBytesPerSummaryByte(NodeMemory node) {
-        RowShape shape = (node.getRole() == Role.TRAINER ? trainerLayout : replicaLayout).getRowShape();
-        return FileLayout.getFileBytesPerRow(shape) / FileLayout.getSummaryBytesPerRow(shape);
-    }
-
-    private CapacityCalculator createCalculator(
-            String settingKey, int trainerCopies, ToLongBiFunction<TableLayout, Long> countRows) {
-        return new CapacityCalculator(
-                shardCount,
-                trainerCopies,
-                servingCopiesSupplier.getAsInt(),
-                trainerLayout,
-                replicaLayout,
-                settingKey,
-                countRows);
-    }
-
-    private static List<NodeMemory> replaceLimits(List<NodeMemory> nodes, ToLongFunction<NodeMemory> getLimitBytes) {
-        return nodes.stream()
-                .map(node -> node.toBuilder()
-                        .setMaxTableBytes(getLimitBytes.applyAsLong(node))
-                        .build())
-                .toList();
-    }
-
-    /** A node that the cluster no longer expects counts as drained. */
-    private static List<NodeMemory> markRemovedNodes(Plan plan) {
-        var view = new ClusterView(plan.placement());
-        return plan.nodeMemories().stream()
-                .map(node -> plan.placement().hasRecord()
-                                && view.findMember(node.getName()) == null
-                                && !view.isMissing(node.getName())
-                        ? node.toBuilder().setDraining(true).build()
-                        : node)
-                .toList();
+    private LimitCalculator createCalculator(ModelSize model, boolean coversZones) {
+        return new LimitCalculator(
+                shardCount, servingCopiesSupplier.getAsInt(), trainerLayout, replicaLayout, model, coversZones);
     }
 }

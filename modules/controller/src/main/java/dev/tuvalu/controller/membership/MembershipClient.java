@@ -129,7 +129,7 @@ public final class MembershipClient {
         return !isRemovable;
     }
 
-    /** A drained node is not missing, but still counts toward the row capacity. */
+    /** A drained node is not missing, but the plan remembers it until another node joins. */
     private boolean isRemovable(String name, ClusterView view) {
         return view.isMissing(name)
                 || (view.findMember(name) == null

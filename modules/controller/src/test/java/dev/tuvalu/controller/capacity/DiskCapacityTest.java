@@ -8,6 +8,8 @@ import dev.tuvalu.core.proto.Placement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskCapacityTest {
     private static final int SHARD_COUNT = 4;
@@ -55,17 +57,31 @@ class DiskCapacityTest {
     }
 
     @Test
-    void trainerWithoutADiskDoesNotLowerTheCapacity() {
+    void trainerWithoutADiskDoesNotLowerTheCapacityOfTwoWithOne() {
         long capacity = planPlacement().getShardRowCapacity();
+
+        fixture.addNode("trainer-2").maxTableBytes = MEMORY_BYTES;
+
+        assertThat(planPlacement().getShardRowCapacity()).isEqualTo(capacity);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void disksOfOneTrainerMachineStayInUseOnlyIfRowsAreDormant(boolean hasDormantRows) {
+        long capacity = planPlacement().getShardRowCapacity();
+        fixture.hasDormantRows = hasDormantRows;
 
         fixture.addNode("trainer-1").maxDiskBytes = 0;
 
-        assertThat(planPlacement().getShardRowCapacity()).isEqualTo(capacity);
+        Placement placement = planPlacement();
+        assertThat(placement.getShardMemoryCapacity() > 0).isEqualTo(hasDormantRows);
+        assertThat(placement.getShardRowCapacity() == capacity).isEqualTo(hasDormantRows);
     }
 
     @Test
     void fullModelStaysInMemoryUntilTheLastNodeHasADisk() {
         fixture.shardBytes = FULL_SHARD_BYTES;
+        fixture.shardRowCount = FULL_SHARD_BYTES / 72;
         fixture.addNode("replica-1").maxDiskBytes = 0;
         assertThat(planPlacement().getShardMemoryCapacity()).isZero();
 

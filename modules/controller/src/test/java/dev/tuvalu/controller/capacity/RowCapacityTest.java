@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tuvalu.controller.placement.PlannerFixture;
 import dev.tuvalu.controller.placement.PlannerFixture.Node;
 import dev.tuvalu.core.proto.ShardAssignment;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowCapacityTest {
     private static final int SHARD_COUNT = 16;
@@ -55,10 +54,10 @@ class RowCapacityTest {
 
         fixture.nodes.remove(name);
         assertThat(computeCapacity()).isEqualTo(capacity);
-        fixture.nowNanos += Duration.ofDays(30).toNanos();
-        assertThat(computeCapacity()).isEqualTo(capacity);
         fixture.addNode(name + "0").maxTableBytes = NODE_BYTES;
 
+        assertThat(computeCapacity()).isEqualTo(capacity);
+        fixture.addNode("trainer-0").removedMembers = List.of(name);
         assertThat(computeCapacity()).isEqualTo(capacity);
         assertThat(fixture.getPlan().nodeMemories())
                 .hasSize(6)
@@ -66,7 +65,7 @@ class RowCapacityTest {
     }
 
     @Test
-    void risesWithANewTrainerAndFallsAnHourAfterItsDrain() {
+    void risesWithANewTrainerAndFallsWhenItsDrainHasFinished() {
         addNodes("trainer", 3, NODE_BYTES);
         long smallCapacity = computeCapacity();
         addNodes("trainer", 4, NODE_BYTES);
@@ -74,19 +73,77 @@ class RowCapacityTest {
         assertThat(largeCapacity).isGreaterThan(smallCapacity * 5 / 4);
 
         fixture.addNode("trainer-3").member.setDraining(true);
+        assertThat(fixture.planOnce().getShardRowCapacity()).isEqualTo(largeCapacity);
+
+        assertThat(computeCapacity()).isEqualTo(smallCapacity);
+        fixture.nodes.remove("trainer-3");
+        assertThat(computeCapacity()).isEqualTo(smallCapacity);
+        addNodes("trainer", 4, NODE_BYTES);
+        assertThat(computeCapacity()).isEqualTo(largeCapacity);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rollingRestartAfterAScaleOutNeverLowersTheCapacity(boolean isRebalanced) {
+        addNodes("trainer", 2, NODE_BYTES);
+        long smallCapacity = computeCapacity();
+        addNodes("trainer", 4, NODE_BYTES);
+        var capacity = new AtomicLong(
+                isRebalanced ? computeCapacity() : fixture.planOnce().getShardRowCapacity());
+        Runnable verifyCapacity =
+                () -> assertThat(capacity.getAndSet(fixture.getPlacement().getShardRowCapacity()))
+                        .isLessThanOrEqualTo(capacity.get());
+
+        for (int index = 0; index < 4; index++) {
+            fixture.addNode("trainer-" + index).member.setDraining(true).setStopping(true);
+            fixture.converge(verifyCapacity);
+            fixture.nodes.remove("trainer-" + index);
+            fixture.converge(verifyCapacity);
+            addNodes("trainer", 4, NODE_BYTES);
+            fixture.converge(verifyCapacity);
+        }
+
+        assertThat(capacity.get()).isGreaterThan(smallCapacity * 3 / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void drainOfATrainerThatTheModelNeedsLowersTheCapacityAfterTheGraceOrOnceItIsFull(boolean fillsCapacity) {
+        addNodes("trainer", 3, NODE_BYTES);
+        long smallCapacity = computeCapacity();
+        addNodes("trainer", 4, NODE_BYTES);
+        long largeCapacity = computeCapacity();
+        fixture.shardRowCount = smallCapacity + 1;
+
+        fixture.addNode("trainer-3").member.setDraining(true);
         fixture.converge();
         fixture.nodes.remove("trainer-3");
-        fixture.nowNanos += MemoryRegistry.DRAINED_RETENTION.toNanos() - 1;
+        fixture.unixMillis += RowCapacityPlanner.RESTART_GRACE.toMillis() - 1;
         assertThat(computeCapacity()).isEqualTo(largeCapacity);
-        fixture.nowNanos++;
+        if (fillsCapacity) {
+            fixture.shardRowCount = largeCapacity;
+        } else {
+            fixture.unixMillis++;
+        }
 
+        assertThat(computeCapacity()).isEqualTo(smallCapacity);
+        fixture.shardRowCount--;
         assertThat(computeCapacity()).isEqualTo(smallCapacity);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A drained trainer counts for an hour beside its replacement",
-            withExceptions = AssertionError.class)
+    void replacementThatJoinsDuringADrainNeverRaisesTheCapacity() {
+        addNodes("trainer", 2, NODE_BYTES);
+        long capacity = computeCapacity();
+
+        fixture.addNode("trainer-0").member.setDraining(true);
+        addNodes("trainer", 3, NODE_BYTES);
+
+        fixture.converge(
+                () -> assertThat(fixture.getPlacement().getShardRowCapacity()).isEqualTo(capacity));
+    }
+
+    @Test
     void replacementOfATrainerKeepsTheCapacity() {
         addNodes("trainer", 2, NODE_BYTES);
         long capacity = computeCapacity();

@@ -47,7 +47,9 @@ public final class PlannerFixture {
     final Set<String> reserved = new HashSet<>();
     public long shardBytes;
     public long trainerShardDiskBytes;
-    public long nowNanos;
+    public long unixMillis = 1_800_000_000_000L;
+    public long shardRowCount;
+    public boolean hasDormantRows;
     private final int shardCount;
     private final int partitionCount;
     private final Map<String, ?> settings;
@@ -108,6 +110,8 @@ public final class PlannerFixture {
                                         .setMaxDiskBytes(node.maxDiskBytes)
                                         .setDiskFailing(node.isDiskFailing)
                                         .addAllRemovedMembers(node.removedMembers)
+                                        .setShardRowCount(shardRowCount)
+                                        .setHasDormantRows(hasDormantRows)
                                         .setReplicaShardBytes(shardBytes)
                                         .setTrainerRowBytes(shardBytes)
                                         .setTrainerShardDiskBytes(trainerShardDiskBytes)
@@ -126,7 +130,7 @@ public final class PlannerFixture {
         List<LiveNode> liveNodes = listLiveNodes();
         Plan previous = plan;
         plan = planner.computePlan(previous, new Observation(CONTROLLER, liveNodes, reserved));
-        plan = capacityPlanner.addRowCapacity(previous, plan, liveNodes, nowNanos);
+        plan = capacityPlanner.addRowCapacity(previous, plan, liveNodes, unixMillis);
         assertThat(PlanCodec.decodePlan(PlanCodec.encodePlan(plan))).isEqualTo(plan);
         for (int shard = 0; shard < previous.placement().getShardsCount(); shard++) {
             ShardAssignment before = previous.placement().getShards(shard);

@@ -30,6 +30,7 @@ public final class History {
     private long restoredEventCount;
 
     private long minRowCapacity = Long.MAX_VALUE;
+    private boolean allowsUnusedDisks;
 
     public History(Config config, LongSupplier clockNanos) {
         this.config = config;
@@ -59,6 +60,15 @@ public final class History {
     /** Returns the lowest row capacity of a shard in the placements that trainers have received. */
     public long getMinRowCapacity() {
         return minRowCapacity;
+    }
+
+    /** Declares that the nodes' disks need not add to the row capacity, because too few trainers have one. */
+    public void allowUnusedDisks() {
+        allowsUnusedDisks = true;
+    }
+
+    public boolean allowsUnusedDisks() {
+        return allowsUnusedDisks;
     }
 
     public void recordTrainerView(ClusterView view) {

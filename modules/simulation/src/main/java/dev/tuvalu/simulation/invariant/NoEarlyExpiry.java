@@ -39,7 +39,8 @@ final class NoEarlyExpiry implements Invariant {
 
     private final History history;
     private final Map<Integer, OperationState> operationStatesByShard = new HashMap<>();
-    private final long minRowCapacity;
+    private final long minMemoryCapacity;
+    private final long minDiskCapacity;
     private final long maxShardRows;
     private final Map<Integer, EvictionOrder> evictionOrdersByShard = new HashMap<>();
     private final Multiset<Integer> rowCountsByShard = HashMultiset.create();
@@ -57,14 +58,12 @@ final class NoEarlyExpiry implements Invariant {
     NoEarlyExpiry(History history) {
         this.history = history;
         var settings = TableSettings.fromConfig(history.getConfig());
-        long minMemoryCapacity = settings.maxMemoryBytes() == 0
+        this.minMemoryCapacity = settings.maxMemoryBytes() == 0
                 ? Long.MAX_VALUE
                 : settings.createLayout(history.getSchema(), false).computeRowCapacity(0);
-        if (SimulatedDisk.isEnabled(history.getConfig())) {
-            minMemoryCapacity +=
-                    settings.maxMemoryBytes() / history.getSchema().shardCount() / MAX_MEMORY_PER_DORMANT_ROW;
-        }
-        this.minRowCapacity = minMemoryCapacity;
+        this.minDiskCapacity = SimulatedDisk.isEnabled(history.getConfig())
+                ? settings.maxMemoryBytes() / history.getSchema().shardCount() / MAX_MEMORY_PER_DORMANT_ROW
+                : 0;
         this.maxShardRows = settings.getMaxShardRows(history.getSchema().shardCount());
     }
 
@@ -82,6 +81,7 @@ final class NoEarlyExpiry implements Invariant {
 
     @Override
     public void checkStep(CommittedStep step) {
+        long minRowCapacity = minMemoryCapacity + (history.allowsUnusedDisks() ? 0 : minDiskCapacity);
         // A capacity only stops growth, whereas table.max_rows also shrinks a shard.
         long rowLimit = Math.min(
                 maxShardRows,
