@@ -5,5 +5,6 @@
 - **Fix:** If no trainer has a current copy of any shard after a rollback, each partition without a current copy in an ingest node gets `#fingerprints-lost`. `/rollback-unrepaired` keeps the rollback known to the rerun of an interrupted repair.
   The first attempt failed its acceptance test, because of [another bug](replayed-removal-of-the-marker.md).
 - **Cost:** Those partitions refuse batches until the operator removes the marker or the horizon passes, even if no snapshot exists.
-- **Limit:** A forced quorum whose data no storage node refuses does not count as a rollback, although it can lack the ledgers of its last second.
-- **Tests:** `FingerprintRepairTest.refusesRetriesAfterARollbackThatNoTrainerSurvived`, `MetadataRecoveryIT.storageNodesAcceptABackupOfTheCoordinators`.
+- **Second case:** A forced quorum whose data no storage node refuses can lack the ledgers of its last second, and did not count as a rollback. Now each one does.
+  The unlisted ledgers would be exact evidence, but the storage nodes may have deleted them before the repair.
+- **Tests:** `FingerprintRepairTest.refusesRetriesAfterARollbackThatNoTrainerSurvived`, `MetadataRecoveryIT.storageNodesAcceptABackupOfTheCoordinators` and the test after it.

@@ -9,8 +9,10 @@ import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.client.TuvaluClient;
+import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogSettings;
 import dev.tuvalu.log.proto.LogMetadata;
@@ -21,7 +23,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
@@ -52,12 +56,8 @@ class MetadataRecoveryIT extends RecoveryFixture {
 
         String report = recoverCluster();
 
-        assertThat(report).contains("has an empty disk", "has its own disk");
-        // The surviving coordinator can lag the quorum by a DiskCounter.INTERVAL, which is a rollback.
-        if (report.contains("after the coordinators' data ends")) {
-            assertThat(report).contains("so the partition refuses new batches");
-            removeLostFingerprintsMarker("no-retries-after-forced-quorum");
-        }
+        assertThat(report).contains("has an empty disk", "has its own disk", "so the partition refuses new batches");
+        removeLostFingerprintsMarker("no-retries-after-forced-quorum");
         sendBatchAndCheckCounts();
     }
 
@@ -196,6 +196,56 @@ class MetadataRecoveryIT extends RecoveryFixture {
         assertThat(readEventCounts())
                 .isEqualTo(countsAtBackup.stream().map(count -> count + 1).toList());
         cluster.runCommand("verify").assertSuccess();
+    }
+
+    /** The logs' metadata loses its latest ledgers, but the disk counters do not, so no storage node detects the rollback. */
+    @Test
+    @Order(7)
+    void retryOfARestoredBatchIsNotTrainedAfterAQuorumWithoutTheLastSecond() throws Exception {
+        killWriters();
+        Map<String, ByteString> earlierLogs = new HashMap<>();
+        try (StorageClient client =
+                StorageClient.connect(cluster.getLocalCluster().loadConfig())) {
+            for (String log :
+                    List.of("events-0", "events-1", "deltas-0", "deltas-1", "deltas-2", "deltas-3", "deltas-4")) {
+                earlierLogs.put(
+                        log,
+                        client.getStorage()
+                                .metadata()
+                                .readLinearizable("/logs/" + log)
+                                .join()
+                                .value());
+            }
+        }
+        startAllNodes();
+        SendEventsRequest batch =
+                createBatch(USER_IDS).setBatchId("last-second").build();
+        sendBatch(batch);
+        List<Long> expectedCounts = readEventCounts();
+        Path snapshot = directory.resolveSibling("last-second");
+        cluster.runCommand("snapshot", snapshot).assertSuccess();
+        killWriters();
+        try (StorageClient client =
+                StorageClient.connect(cluster.getLocalCluster().loadConfig())) {
+            MetadataStore metadata = client.getStorage().metadata();
+            // A coordinator seals the logs meanwhile.
+            earlierLogs.forEach((log, value) -> await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> metadata.readLinearizable("/logs/" + log)
+                            .thenCompose(stored -> metadata.compareAndSet("/logs/" + log, stored.version(), value))
+                            .join()));
+        }
+        cluster.runCommand("down").assertSuccess();
+        replaceDisks("coordinator-0", "coordinator-2");
+        startAllNodes();
+        recoverCluster();
+        cluster.runCommand("up").assertSuccess();
+        cluster.runCommand("restore", snapshot, "--allow-unrecorded-deletions").assertSuccess();
+
+        String outcome = sendUntilSavedOrRefused(batch, "fingerprints are lost");
+
+        assertThat(readEventCounts()).isEqualTo(expectedCounts);
+        assertThat(outcome).contains("fingerprints are lost");
     }
 
     private void removeLostFingerprintsMarker(String batchId) {

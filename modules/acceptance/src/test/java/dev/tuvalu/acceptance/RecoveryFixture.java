@@ -118,21 +118,26 @@ abstract class RecoveryFixture {
     }
 
     void waitUntilRefused(SendEventsRequest batch, String reason) throws IOException {
+        assertThat(sendUntilSavedOrRefused(batch, reason)).contains(reason);
+    }
+
+    /** Returns the error, or the empty string for a saved batch. */
+    String sendUntilSavedOrRefused(SendEventsRequest batch, String reason) throws IOException {
         ClusterEndpoint endpoint = cluster.getLocalCluster().getEndpoint();
         var settings = endpoint.createSettingsBuilder()
                 .setIngestTimeout(Duration.ofSeconds(1))
                 .build();
-        await().atMost(TIMEOUT)
+        return await().atMost(TIMEOUT)
                 .ignoreExceptions()
                 .until(
                         () -> {
                             try (var client = TuvaluClient.connect(endpoint.seedUrls(), settings)) {
                                 return client.sendEvents(batch)
-                                        .handle((_, error) -> String.valueOf(error))
+                                        .handle((_, error) -> error == null ? "" : error.toString())
                                         .join();
                             }
                         },
-                        error -> error.contains(reason));
+                        error -> error.isEmpty() || error.contains(reason));
     }
 
     void sendBatchAndCheckCounts() throws IOException {

@@ -182,6 +182,10 @@ public final class ClusterRecovery {
         // Another repair may have begun during the inspection, and is fenced now.
         boolean wasInterrupted = hasLockedLog(context);
         var rollbacks = new MetadataRollbacks(context.storage().metadata());
+        if (isRolledBack) {
+            // A forced quorum can lack the ledgers of its last second, which no storage node detects.
+            rollbacks.recordPossibleRollback();
+        }
         List<LogEditor> logs = listLogs(context);
         setLocked(context, logs, true);
         if (isRolledBack && !lackedQuorum) {
