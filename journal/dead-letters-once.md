@@ -1,0 +1,32 @@
+# A dead letter is trained once
+
+**Problem.** A `consume` of the dead-letter topic trained every copy, and kills, rebalances and retried writes leave several. An expected-failure test showed it.
+The consumer also stored *exclusions* before it wrote a dead letter, so that no successor trained the original. Those needed a fence in the leader, a merge in the consumer,
+and a limit of 262,144 at which [all sources could wait forever](consume-at-the-limit-of-exclusions.md).
+
+**Options.** They were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| An unknown action pauses its partition | One mistyped record stops training. |
+| Kafka transactions, so that one copy exists | They do not span the cluster's commit, and old topics keep their copies. |
+| Scan the dead-letter topic at each start | Retention can delete the first copy before the second is read. Memory grows with the topic. |
+| One source per origin partition, whose offset deduplicates | A dead letter that is invalid again needs two sources to commit together. A bare high-water mark also drops every record that a retried write has reordered. |
+| Every identity, in the cluster | A wrong action in 5% of 1M events/s makes 180M in an hour. |
+| **The batch lists its rejected records, and the reader stores a window per origin** | Chosen. |
+
+**Design.** The order is reversed: commit first, then write. One compare-and-set on the source's offset decides about every record, so a dead letter exists only for a record that
+was not trained, and the leader needs no fence. The list stays until the next batch, and a successor reads those records again. An invalid batch still takes two calls.
+A source releases its list without needing further space, which ends the deadlock. Old exclusions are the same list, with offsets that the source has not passed.
+
+The writer has at most 32 records in flight and uses one partition, so first copies are reordered by fewer than 64 positions. The reader lists the latest 4,096 identities, at least 64 per origin,
+and keeps a floor for the rest. That state is committed with its offset.
+
+**Wrong guesses.**
+
+- Evicting in arrival order let the floor move back after a reordered chunk. It now takes the lowest offset among the oldest 64.
+- The floor first applied to any record with the headers. The runbook has operators produce corrected records with their headers, in any order, and those would have been dropped.
+  The header `tuvalu.dead_letter_topic` now shows whether the writer's order holds.
+- A duplicate response does not mean that the sender's own list is stored: another consumer can have saved the same range with other actions. The sender reads the source again.
+
+**Tests.** `DeadLetterIT` kills consumers before and after their writes, over two levels of dead letters. `DeadLetterIndexTest` and `PartitionPipelineTest` have the seeded cases.
