@@ -214,6 +214,8 @@ tests:
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="settings_differ"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="token_file_invalid"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="drain_blocked"}', values: 1+0x60 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="zone_loss_unsafe"}', values: 1+0x60 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="node_without_zone"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="node_slow"}', values: 1+0x60 }
       # A node that is cut off from the controllers suppresses nothing.
       - { series: 'tuvalu_cluster_unhealthy{instance="b", cause="node_missing"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN }
@@ -237,6 +239,7 @@ tests:
           - { labels: '{alertname="TuvaluSettingsDiffer"}', value: 1 }
           - { labels: '{alertname="TuvaluTokenFileInvalid"}', value: 1 }
           - { labels: '{alertname="TuvaluDrainBlocked"}', value: 1 }
+          - { labels: '{alertname="TuvaluZoneLossUnsafe"}', value: 2 }
 
   - name: a restart, a short repair and a rolling change of settings fire nothing
     interval: 15s
@@ -245,6 +248,7 @@ tests:
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="shard_unavailable"}', values: 0+0x56 1+0x3 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="ledgers_under_replicated"}', values: 0+0x44 1+0x15 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="settings_differ"}', values: 0+0x19 1+0x40 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="zone_loss_unsafe"}', values: 0+0x19 1+0x40 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="disk_full"}', values: 0+0x60 }
       - { series: 'tuvalu_storage_free_bytes{instance="a", storage_node="s"}', values: 1000000-10x60 }
     promql_expr_test:

@@ -110,6 +110,14 @@ groups:
         annotations:
           summary: Nodes have a value of a shared setting that is not in effect
           runbook: Differing settings
+      - alert: TuvaluZoneLossUnsafe
+        # Longer than the loading of a moved copy.
+        expr: max by (job, cause) (tuvalu_cluster_unhealthy{cause=~"zone_loss_unsafe|node_without_zone"} == 1)
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster may not survive the loss of a zone: {{ $labels.cause }}"
+          runbook: Lost zone
       - alert: TuvaluDrainBlocked
         expr: max by (job) (tuvalu_cluster_unhealthy{cause="drain_blocked"} == 1)
         for: 1m

@@ -59,6 +59,12 @@ final class BenchCommand extends Subcommand {
                     + " generator count, and at least 2.")
     private @Nullable Integer connectionsPerNode;
 
+    @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            description = "Sends the scoring load to that zone's replicas while they keep up.")
+    private @Nullable String zone;
+
     @Option(names = "--skip-preload", description = "Skips the preload even if rows are missing.")
     private boolean skipPreload;
 
@@ -123,6 +129,7 @@ final class BenchCommand extends Subcommand {
                 Objects.requireNonNullElse(connectionsPerNode, Math.max(2, 8 / settings.generatorCount()));
         ClientSettings clientSettings = endpoint.createSettingsBuilder()
                 .setConnectionsPerNode(connectionCount)
+                .setZone(Objects.requireNonNullElse(zone, ""))
                 .build();
         try (var connection = new GrpcConnection(endpoint.seedUrls(), clientSettings)) {
             return new Benchmark(connection, settings, generatorIndex, this::printProgress).runGenerator(skipPreload);

@@ -15,7 +15,8 @@ public record ClientSettings(
         Duration readTimeout,
         Duration minHedgeDelay,
         int connectionsPerNode,
-        long maxInFlightBytes) {
+        long maxInFlightBytes,
+        String zone) {
     public ClientSettings {
         checkArgument(!apiToken.isBlank(), "apiToken is blank; expected the cluster's API token");
         checkArgument(
@@ -53,6 +54,7 @@ public record ClientSettings(
         private Duration minHedgeDelay = Duration.ofMillis(3);
         private int connectionsPerNode = 2;
         private long maxInFlightBytes = 256L << 20;
+        private String zone = "";
 
         private Builder(String apiToken) {
             this.apiToken = apiToken;
@@ -100,6 +102,16 @@ public record ClientSettings(
             return this;
         }
 
+        /**
+         * Sets the {@code node.zone} of this client's machine. Reads then go to that zone's replicas while those are healthy and
+         * fast. The default, the empty string, spreads reads over all zones.
+         */
+        @CanIgnoreReturnValue
+        public Builder setZone(String zone) {
+            this.zone = zone;
+            return this;
+        }
+
         public ClientSettings build() {
             return new ClientSettings(
                     apiToken,
@@ -108,7 +120,8 @@ public record ClientSettings(
                     readTimeout,
                     minHedgeDelay,
                     connectionsPerNode,
-                    maxInFlightBytes);
+                    maxInFlightBytes,
+                    zone);
         }
     }
 }

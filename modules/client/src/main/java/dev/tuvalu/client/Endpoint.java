@@ -26,6 +26,7 @@ final class Endpoint implements AutoCloseable {
     private final NodeClock clock;
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final AtomicBoolean probing = new AtomicBoolean();
+    private volatile String zone = "";
     private volatile boolean suspected;
     private volatile long suspectedSinceNanos;
     private volatile long lastResponseNanos;
@@ -65,6 +66,19 @@ final class Endpoint implements AutoCloseable {
     /** Returns the relative cost of one more call. The calls in flight reveal a stall before any response does. */
     double estimateCost(long nowNanos) {
         return (latency.estimateNanos(nowNanos) + MIN_LATENCY_NANOS) * (inFlightCount.get() + 1);
+    }
+
+    double estimateLatencyNanos(long nowNanos) {
+        return latency.estimateNanos(nowNanos);
+    }
+
+    /** Returns the node's zone in the latest topology, or the empty string. */
+    String getZone() {
+        return zone;
+    }
+
+    void setZone(String zone) {
+        this.zone = zone;
     }
 
     boolean isSuspected() {

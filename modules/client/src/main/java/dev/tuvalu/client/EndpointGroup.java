@@ -33,6 +33,12 @@ record EndpointGroup(ClientRuntime runtime, List<Endpoint> preferredEndpoints, L
         return selected != null ? selected : selectLastResponder(isAllowed);
     }
 
+    /** Selects a preferred member that is not suspected and passes {@code filter}, or null when there is none. */
+    @Nullable
+    Endpoint selectPreferred(Predicate<Endpoint> filter) {
+        return selectLessLoaded(preferredEndpoints, filter.and(endpoint -> !endpoint.isSuspected()));
+    }
+
     /** Among suspected nodes, one that is waiting for a new leader still responds to probes, and a paused one does not. */
     private @Nullable Endpoint selectLastResponder(Predicate<Endpoint> filter) {
         long nowNanos = runtime.getNanos();

@@ -29,6 +29,7 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
     private final long timeoutNanos;
     private final HedgeDelay hedgeDelay;
     private final RetryBudget budget;
+    private final ZoneSelector selector;
 
     /** The latency of a call that waits for a token says nothing about its replica's load, but a refusal does. */
     private final CallPolicy.Feedback<R> waitingCallFeedback = new CallPolicy.Feedback<>() {
@@ -44,6 +45,7 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
             Supplier<EndpointGroup> replicas,
             ToLongFunction<R> getAgeMillis) {
         this.replicas = replicas;
+        selector = new ZoneSelector(settings.zone());
         budget = CallPolicy.createBudget(runtime);
         this.getAgeMillis = getAgeMillis;
         timeoutNanos = settings.readTimeout().toNanos();
@@ -78,6 +80,6 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
     private @Nullable Endpoint selectReplica(@Nullable Endpoint previous, List<Endpoint> pendingEndpoints) {
         return pendingEndpoints.size() >= MAX_PENDING_ATTEMPTS
                 ? null
-                : replicas.get().selectEndpoint(previous, pendingEndpoints);
+                : selector.selectReplica(replicas.get(), previous, pendingEndpoints);
     }
 }

@@ -25,7 +25,11 @@ record ResolvedTopology(
                 .filter(node -> isUsable(node.getUrl(), resolveUrl))
                 .toList();
         var endpointsByName = new HashMap<String, Endpoint>();
-        nodes.forEach(node -> endpointsByName.put(node.getName(), resolveUrl.apply(node.getUrl())));
+        for (Topology.Node node : nodes) {
+            Endpoint endpoint = resolveUrl.apply(node.getUrl());
+            endpoint.setZone(node.getZone());
+            endpointsByName.put(node.getName(), endpoint);
+        }
         Function<Predicate<Topology.Node>, List<Endpoint>> selectNodes = filter -> nodes.stream()
                 .filter(filter)
                 .map(node -> resolveUrl.apply(node.getUrl()))

@@ -18,8 +18,11 @@ import dev.tuvalu.core.storage.StorageFindings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The health of a cluster: the only place that decides it. It is a pure function of a placement, whose record has what
@@ -62,6 +65,7 @@ final class HealthEvaluator {
             checkRoles();
             checkDrains();
             record.getProblemsList().forEach(this::addProblem);
+            checkZones();
             checkSettings();
         }
     }
@@ -136,6 +140,28 @@ final class HealthEvaluator {
         }
         if (listReadyReplicas().isEmpty()) {
             messages.put(HealthCause.ROLE_UNAVAILABLE, "No replica is ready to score");
+        }
+    }
+
+    private void checkZones() {
+        Map<String, List<String>> namesByZone = nodes.stream()
+                .collect(Collectors.groupingBy(
+                        Node::zone, TreeMap::new, Collectors.mapping(Node::name, Collectors.toList())));
+        List<String> namesWithoutZone = namesByZone.remove("");
+        if (namesWithoutZone != null && !namesByZone.isEmpty()) {
+            messages.put(
+                    HealthCause.NODE_WITHOUT_ZONE,
+                    "Without node.zone, so the cluster may not survive a zone's loss: " + joinNames(namesWithoutZone));
+            return;
+        }
+        for (String zone : namesByZone.keySet()) {
+            List<String> risks = ZoneLoss.listRisks(view, zone);
+            if (!risks.isEmpty()) {
+                messages.put(
+                        HealthCause.ZONE_LOSS_UNSAFE,
+                        "The cluster would not survive the loss of the zone %s: %s"
+                                .formatted(zone, String.join("; ", risks)));
+            }
         }
     }
 

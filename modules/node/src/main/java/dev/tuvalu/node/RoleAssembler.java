@@ -62,7 +62,10 @@ public final class RoleAssembler {
                 ? ScorerSettings.fromContext(context).describeMember(self)
                 : self;
         this.coordinators = coordinators;
-        this.cluster = new Cluster(transport);
+        var crossZoneMeter = new CrossZoneMeter(transport, context.metrics(), self.getZone());
+        this.cluster = new Cluster(crossZoneMeter);
+        cluster.addListener(() -> crossZoneMeter.updateMembers(
+                getCluster().getView().getPlacement().getMembersList()));
     }
 
     public Cluster getCluster() {

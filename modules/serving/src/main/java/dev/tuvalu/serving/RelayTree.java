@@ -6,10 +6,11 @@ import java.util.stream.IntStream;
 /**
  * One shard's relay tree over positions {@code 0..size-1}. The first {@code relayCount} positions follow the owner, and
  * the positions of each further level are dealt round-robin to those of the level above, at most {@code fanout} each.
- * The first positions of the second level are <em>backup relays</em>, which follow the owner when the first level fails.
+ * The first {@code backupCount} positions of the second level are <em>backup relays</em>, which follow the owner when the first level fails.
  */
-record RelayTree(int relayCount, int fanout) {
+record RelayTree(int relayCount, int fanout, int backupCount) {
     private static final int MAX_BACKUP_RELAYS = 4;
+    private static final int MAX_BACKUP_RELAYS_PER_ZONE = 2;
 
     /** A follower probes all its sources when a step is late, so it has only this many alternatives of each kind. */
     private static final int MAX_ALTERNATIVES = 3;
@@ -33,7 +34,13 @@ record RelayTree(int relayCount, int fanout) {
                 - findFirstIndex(shard, shardCount, replicaCount);
         boolean addsLevel = relayCount == 0
                 || countLevels(replicaCount, relayCount, fanout) > countLevels(replicaCount, fanout, fanout);
-        return new RelayTree(addsLevel ? fanout : relayCount, fanout);
+        int firstLevelSize = addsLevel ? fanout : relayCount;
+        return new RelayTree(firstLevelSize, fanout, Math.min(firstLevelSize, MAX_BACKUP_RELAYS));
+    }
+
+    /** Creates the tree of one zone, into which a step crosses once. */
+    static RelayTree createZoneTree(int fanout) {
+        return new RelayTree(1, fanout, Math.min(fanout, MAX_BACKUP_RELAYS_PER_ZONE));
     }
 
     /** Returns the index of the replica at which a shard's tree starts; the starts are evenly spaced. */
@@ -49,7 +56,7 @@ record RelayTree(int relayCount, int fanout) {
 
     /** Returns whether the position is in the first level or is a backup relay. */
     boolean mayFollowOwner(int position) {
-        return position < relayCount + Math.min(relayCount, MAX_BACKUP_RELAYS);
+        return position < relayCount + backupCount;
     }
 
     /**
@@ -70,9 +77,7 @@ record RelayTree(int relayCount, int fanout) {
                 .limit(MAX_ALTERNATIVES);
         IntStream backupRelays = level.start() > 0 || mayFollowOwner(position)
                 ? IntStream.empty()
-                : new Level(relayCount, Math.min(relayCount, MAX_BACKUP_RELAYS))
-                        .streamFrom(position)
-                        .limit(MAX_ALTERNATIVES);
+                : new Level(relayCount, backupCount).streamFrom(position).limit(MAX_ALTERNATIVES);
         return Streams.concat(IntStream.of(parent), alternatives, backupRelays);
     }
 

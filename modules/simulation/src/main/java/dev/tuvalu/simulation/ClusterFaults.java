@@ -25,6 +25,8 @@ final class ClusterFaults {
     }
 
     private static final ImmutableList<Damage> DAMAGES = ImmutableList.copyOf(Damage.values());
+    private static final ImmutableList<ZoneOutage.Kind> ZONE_OUTAGE_KINDS =
+            ImmutableList.copyOf(ZoneOutage.Kind.values());
     private static final ImmutableList<Role> ROLES =
             ImmutableList.of(Role.INGEST, Role.TRAINER, Role.REPLICA, Role.COORDINATOR);
     private static final Duration MAX_SEND_DELAY = Duration.ofSeconds(40);
@@ -37,6 +39,7 @@ final class ClusterFaults {
     private final Duration maxFaultDuration;
     private final FaultInjector nodeFaults;
     private final List<SimulatedNode> drainingNodes = new ArrayList<>();
+    private final List<ZoneOutage> zoneOutages = new ArrayList<>();
     private boolean stopped;
 
     /** Starts the faults; each of the two injectors draws one per {@code meanInterval}. */
@@ -52,12 +55,16 @@ final class ClusterFaults {
         if (SimulatedDisk.isEnabled(cluster.getHistory().getConfig())) {
             scheduleDiskFault();
         }
+        if (!cluster.listZones().isEmpty()) {
+            scheduleZoneOutage();
+        }
     }
 
     /** Ends every fault. A node with a drain request restarts, which cancels that request. */
     void stopFaults() {
         stopped = true;
         nodeFaults.stopFaults();
+        zoneOutages.forEach(ZoneOutage::endOutage);
         cluster.listNodes().forEach(node -> repairDisk(node.getDisk()));
         drainingNodes.forEach(node -> node.getProcess().restart());
         restartCrashed(cluster.listNodes());
@@ -85,6 +92,28 @@ final class ClusterFaults {
             }
             case JOIN -> cluster.addNode(memberRole);
         }
+    }
+
+    private void scheduleZoneOutage() {
+        runLater(drawDuration(meanInterval.multipliedBy(4)), () -> {
+            List<String> zones = cluster.listZones();
+            var outage = ZoneOutage.startOutage(
+                    cluster,
+                    zones.get(random.nextInt(zones.size())),
+                    ZONE_OUTAGE_KINDS.get(random.nextInt(ZONE_OUTAGE_KINDS.size())));
+            zoneOutages.add(outage);
+            Duration duration = drawDuration(maxFaultDuration.multipliedBy(2));
+            if (random.nextBoolean()) {
+                SimulatedNode survivor = outage.listSurvivors()
+                        .get(random.nextInt(outage.listSurvivors().size()));
+                runLater(duration.dividedBy(2), () -> survivor.getProcess().restart());
+            }
+            runLater(duration, () -> {
+                outage.endOutage();
+                zoneOutages.remove(outage);
+                scheduleZoneOutage();
+            });
+        });
     }
 
     private void scheduleDiskFault() {

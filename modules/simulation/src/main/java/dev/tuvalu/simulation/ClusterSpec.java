@@ -7,12 +7,17 @@ import java.util.stream.Stream;
 /**
  * The size and configuration of a simulated cluster, which always has three coordinators.
  *
+ * @param zoneCount 0 for none; otherwise a node is in the zone of its index modulo this number
  * @param overrides {@code KEY=VALUE} pairs; a later pair wins
  */
-public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, List<String> overrides) {
+public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, int zoneCount, List<String> overrides) {
     /** Production timeouts and small tables. */
     public static final ClusterSpec DEFAULT = new ClusterSpec(
             2, 3, 3, List.of("cluster.shards=4", "cluster.partitions=2", "table.segments=4", "model.dimension=4"));
+
+    public ClusterSpec(int ingestCount, int trainerCount, int replicaCount, List<String> overrides) {
+        this(ingestCount, trainerCount, replicaCount, 0, overrides);
+    }
 
     /** Draws a cluster whose limits are often low enough for a short run to reach them. */
     public static ClusterSpec drawSpec(RandomGenerator random) {
@@ -73,7 +78,11 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, L
     }
 
     public ClusterSpec withReplicas(int count) {
-        return new ClusterSpec(ingestCount, trainerCount, count, overrides);
+        return new ClusterSpec(ingestCount, trainerCount, count, zoneCount, overrides);
+    }
+
+    public ClusterSpec withZones(int count) {
+        return new ClusterSpec(ingestCount, trainerCount, replicaCount, count, overrides);
     }
 
     public ClusterSpec withOverrides(String... added) {
@@ -81,6 +90,7 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, L
                 ingestCount,
                 trainerCount,
                 replicaCount,
+                zoneCount,
                 Stream.concat(overrides.stream(), Stream.of(added)).toList());
     }
 

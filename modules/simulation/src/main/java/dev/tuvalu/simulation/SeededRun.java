@@ -39,13 +39,22 @@ public final class SeededRun {
 
     static Result runSeed(long seed, Recovery recovery, String... overrides) {
         RandomGenerator random = new SplittableRandom(seed).split();
-        ClusterSpec spec = ClusterSpec.drawSpec(random).withOverrides(overrides);
+        ClusterSpec spec =
+                ClusterSpec.drawSpec(random).withZones(selectZoneCount(seed)).withOverrides(overrides);
         try {
             return runCluster(new SimulatedCluster(seed, spec), recovery, seed % 2 != 0, seed % 3 == 0);
         } catch (RuntimeException | AssertionError error) {
             throw new AssertionError(
                     "Rerun with -Dsimulation.seed=%d: %s\n%s".formatted(seed, error.getMessage(), spec), error);
         }
+    }
+
+    /** Two of seven seeds have zones, and a fifth of those only two. */
+    private static int selectZoneCount(long seed) {
+        if (seed % 7 < 5) {
+            return 0;
+        }
+        return seed % 5 == 2 ? 2 : 3;
     }
 
     private static Result runCluster(

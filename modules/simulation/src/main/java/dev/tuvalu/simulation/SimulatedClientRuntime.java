@@ -37,14 +37,14 @@ import java.util.random.RandomGenerator;
  * attempts go through the {@link SimulatedClient}, so the invariants see each response. A node's URL is its name.
  */
 public final class SimulatedClientRuntime implements ClientRuntime {
-    private static final ClientSettings SETTINGS =
-            ClientSettings.newBuilder("simulated").build();
 
+    private final ClientSettings settings;
     private final SimulatedCluster cluster;
     private final Simulator simulator;
     private final SimulatedClient client;
 
-    private SimulatedClientRuntime(SimulatedCluster cluster) {
+    private SimulatedClientRuntime(SimulatedCluster cluster, ClientSettings settings) {
+        this.settings = settings;
         this.cluster = cluster;
         this.simulator = cluster.getSimulator();
         this.client = cluster.getClient();
@@ -52,11 +52,18 @@ public final class SimulatedClientRuntime implements ClientRuntime {
 
     /** Connects through the ingest nodes, and repeats that until one of them has joined the cluster. */
     public static CompletableFuture<TuvaluClient> connectClient(SimulatedCluster cluster) {
+        return connectClient(cluster, "");
+    }
+
+    /** The same for a client that prefers the replicas of {@code zone}. */
+    public static CompletableFuture<TuvaluClient> connectClient(SimulatedCluster cluster, String zone) {
         List<String> seedUrls = cluster.listNodes(Role.INGEST).stream()
                 .map(SimulatedNode::getName)
                 .toList();
-        return TuvaluClient.connectAsync(seedUrls, SETTINGS, new SimulatedClientRuntime(cluster))
-                .exceptionallyCompose(_ -> connectClient(cluster));
+        ClientSettings settings =
+                ClientSettings.newBuilder("simulated").setZone(zone).build();
+        return TuvaluClient.connectAsync(seedUrls, settings, new SimulatedClientRuntime(cluster, settings))
+                .exceptionallyCompose(_ -> connectClient(cluster, zone));
     }
 
     @Override
@@ -178,11 +185,11 @@ public final class SimulatedClientRuntime implements ClientRuntime {
             return applyTimeout(
                     call.thenApply(token ->
                             TokenResponse.newBuilder().setToken(token.encode()).build()),
-                    SETTINGS.ingestTimeout());
+                    settings.ingestTimeout());
         }
 
         private <T> CompletableFuture<T> awaitRead(CompletableFuture<T> call, int maxWaitMillis) {
-            return applyTimeout(call, SETTINGS.readTimeout().plusMillis(maxWaitMillis));
+            return applyTimeout(call, settings.readTimeout().plusMillis(maxWaitMillis));
         }
 
         private <T> CompletableFuture<T> applyTimeout(CompletableFuture<T> call, Duration timeout) {

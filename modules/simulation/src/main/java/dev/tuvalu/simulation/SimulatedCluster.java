@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.protobuf.TextFormat;
 import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.ClusterView;
@@ -20,6 +21,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -32,6 +34,7 @@ public final class SimulatedCluster {
 
     private final Simulator simulator;
     private final Config config;
+    private final int zoneCount;
     private final History history;
     private final SimulatedClient client;
     private final List<SimulatedNode> nodes = new ArrayList<>();
@@ -40,6 +43,7 @@ public final class SimulatedCluster {
     public SimulatedCluster(long seed, ClusterSpec spec) {
         this.simulator = new Simulator(seed);
         this.config = Configuration.loadConfig(null, spec.overrides());
+        this.zoneCount = spec.zoneCount();
         this.history = new History(config, simulator::getNanos);
         var observer = new Observer(history);
         this.client = new SimulatedClient(simulator, observer);
@@ -54,9 +58,15 @@ public final class SimulatedCluster {
     public SimulatedNode addNode(Role role, String... overrides) {
         String name =
                 role.name().toLowerCase(Locale.ROOT) + "-" + listNodes(role).size();
+        Config zoneConfig = ConfigFactory.parseMap(
+                zoneCount == 0
+                        ? Map.of()
+                        : Map.of("node.zone", "zone-" + listNodes(role).size() % zoneCount));
         nodes.add(new SimulatedNode(
                 simulator,
-                Configuration.parseConfig(null, List.of(overrides)).withFallback(config),
+                Configuration.parseConfig(null, List.of(overrides))
+                        .withFallback(zoneConfig)
+                        .withFallback(config),
                 name,
                 role,
                 COORDINATORS,
@@ -95,6 +105,16 @@ public final class SimulatedCluster {
 
     public List<SimulatedNode> listNodes(Role role) {
         return nodes.stream().filter(node -> node.getRole() == role).toList();
+    }
+
+    /** Lists the zones of the nodes, in order of name. */
+    public List<String> listZones() {
+        return nodes.stream()
+                .map(SimulatedNode::getZone)
+                .filter(zone -> !zone.isEmpty())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     public SimulatedNode getNode(String name) {

@@ -42,7 +42,7 @@ public final class SimulatedNode {
     private final SimulatedProcess process;
     private @Nullable NodeServices services;
     private boolean isWarm = true;
-    private String zone = "";
+    private String zone;
     private Supplier<CompletableFuture<Void>> leaveCluster = () -> completedFuture(null);
     private @Nullable Cluster cluster;
 
@@ -56,6 +56,7 @@ public final class SimulatedNode {
                 .setMachine(name)
                 .build();
         this.config = config;
+        this.zone = Zones.readZone(config);
         this.history = history;
         this.coordinators = coordinators;
         this.process = simulator.startProcess(name, config, DATA_LOOP_COUNT, this::startRole);

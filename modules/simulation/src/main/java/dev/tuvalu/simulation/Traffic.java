@@ -78,7 +78,8 @@ public final class Traffic {
 
     /** Starts about 10 batches and 10 scores per second through the production client, once it has connected. */
     public void startRoutingClient() {
-        var connection = SimulatedClientRuntime.connectClient(cluster);
+        var connection = SimulatedClientRuntime.connectClient(
+                cluster, cluster.getNode("replica-0").getZone());
         client.onCompletion(
                 connection,
                 () -> repeatAction(Duration.ofMillis(100), () -> {

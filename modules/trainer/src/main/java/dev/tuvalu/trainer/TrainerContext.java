@@ -3,6 +3,8 @@ package dev.tuvalu.trainer;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.cluster.Zones;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
@@ -20,7 +22,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** What the workers and shards of one trainer share. */
 public record TrainerContext(
@@ -85,9 +89,29 @@ public record TrainerContext(
                 .build();
     }
 
-    /** Every batch needs rows of every shard, so a pull that takes longer than a tick is repeated at the standby. */
+    /**
+     * Lists the trainers from which a worker pulls. A loaded standby in this node's zone precedes an owner in another one.
+     * That is safe, because a copy refuses a pull until it has the version that the owner last reported.
+     */
+    private List<String> listPullSources(int shard) {
+        ClusterView view = cluster.getView();
+        ShardAssignment assignment = view.getShard(shard);
+        String zone = view.getZone(node.name());
+        List<String> holders = listHolders(shard);
+        if (!Zones.isOtherZone(zone, view.getZone(assignment.getOwner()))) {
+            return holders;
+        }
+        Predicate<String> isPreferred = holder -> zone.equals(view.getZone(holder))
+                && !view.isSlow(holder)
+                && assignment.getLoadedList().contains(holder);
+        return Stream.concat(
+                        holders.stream().filter(isPreferred), holders.stream().filter(isPreferred.negate()))
+                .toList();
+    }
+
+    /** Every batch needs rows of every shard, so a pull that takes longer than a tick is repeated at another copy. */
     public PeerRowReader createRowReader(EventLoop loop, Duration timeoutPerKey) {
         return new PeerRowReader(
-                loop, cluster, this::listHolders, getTickInterval(), PULL_TIMEOUT, timeoutPerKey, Duration.ZERO);
+                loop, cluster, this::listPullSources, getTickInterval(), PULL_TIMEOUT, timeoutPerKey, Duration.ZERO);
     }
 }

@@ -2,6 +2,7 @@ package dev.tuvalu.controller.membership;
 
 import dev.tuvalu.controller.proto.HeartbeatRequest;
 import dev.tuvalu.controller.proto.ProbeReport;
+import dev.tuvalu.core.cluster.Zones;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Role;
@@ -179,7 +180,13 @@ public final class LiveNode {
         return loadedShards.get(shard);
     }
 
-    public boolean sharesMachine(LiveNode other) {
-        return member.getMachine().equals(other.member.getMachine());
+    public String getZone() {
+        return member.getZone();
+    }
+
+    /** Returns how many failure domains, of machine and zone, both nodes are in. */
+    public int countSharedDomains(LiveNode other) {
+        return (member.getMachine().equals(other.member.getMachine()) ? 1 : 0)
+                + (Zones.isSameZone(getZone(), other.getZone()) ? 1 : 0);
     }
 }

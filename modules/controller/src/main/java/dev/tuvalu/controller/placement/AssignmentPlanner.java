@@ -1,5 +1,8 @@
 package dev.tuvalu.controller.placement;
 
+import static dev.tuvalu.controller.placement.ReplicaAssignment.groupByMachine;
+import static dev.tuvalu.controller.placement.ReplicaAssignment.sumCapacities;
+
 import com.google.common.collect.Lists;
 import dev.tuvalu.controller.ControllerSettings;
 import dev.tuvalu.controller.proto.StoredAssignment;
@@ -13,14 +16,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the replicas into serving groups of about equal capacity, and each group's copy of the sparse shards evenly
- * among its members. All replicas of a machine are in one group, so the copies of a shard are on different machines. A
+ * among its members. All replicas of a machine are in one group, so the copies of a shard are on different machines. With
+ * zones, each group lies in one {@link ReplicaDomain}. A
  * member without shards still scores, with rows from its group.
  *
  * <p>No assignment receives a shard beyond its capacity. When the memory is short of {@code serving.copies}, there are fewer
@@ -55,52 +58,58 @@ final class AssignmentPlanner {
 
     /** The assignments of the {@code reserved} replicas do not change while their groups exist. */
     Result planAssignments(List<StoredAssignment> previous, Set<String> reserved) {
+        List<ReplicaAssignment> assignments = createAssignments(previous, reserved);
+        int previousCount = previous.stream()
+                .mapToInt(assignment -> assignment.getServingGroup() + 1)
+                .max()
+                .orElse(0);
+        List<ReplicaDomain> domains =
+                ReplicaDomain.divideReplicas(assignments, memory, settings.servingCopies(), previousCount);
+        domains.forEach(this::formGroups);
+        groups.forEach(this::assignShards);
+        return new Result(describeAssignments(), findCapacityError(assignments, domains.size() > 1));
+    }
+
+    /** Lists the replicas of the previous plan, and then the joining ones. */
+    private List<ReplicaAssignment> createAssignments(List<StoredAssignment> previous, Set<String> reserved) {
         Map<String, ReplicaAssignment> joining = new TreeMap<>();
         pool.eligible().forEach((name, node) -> joining.put(name, new ReplicaAssignment(node, memory)));
-        List<Map.Entry<ReplicaAssignment, StoredAssignment>> kept = new ArrayList<>();
+        List<ReplicaAssignment> assignments = new ArrayList<>();
         for (StoredAssignment stored : previous) {
             ReplicaAssignment assignment = joining.get(stored.getReplica());
             if (assignment == null && reserved.contains(stored.getReplica())) {
-                kept.add(Map.entry(new ReplicaAssignment(stored, memory), stored));
-            } else if (assignment != null && assignment.machine.equals(stored.getMachine())) {
+                assignment = new ReplicaAssignment(stored, memory);
+            }
+            if (assignment != null && assignment.machine.equals(stored.getMachine())) {
                 joining.remove(assignment.replica);
-                kept.add(Map.entry(assignment, stored));
+                assignment.continueFrom(stored);
+                assignments.add(assignment);
             }
         }
-        List<ReplicaAssignment> assignments = Stream.concat(
-                        kept.stream().map(Map.Entry::getKey), joining.values().stream())
+        assignments.addAll(joining.values());
+        return assignments;
+    }
+
+    private void formGroups(ReplicaDomain domain) {
+        List<List<ReplicaAssignment>> domainGroups = Stream.<List<ReplicaAssignment>>generate(ArrayList::new)
+                .limit(domain.groupCount())
                 .toList();
-        createGroups(assignments, previous);
-        for (Map.Entry<ReplicaAssignment, StoredAssignment> entry : kept) {
-            ReplicaAssignment assignment = entry.getKey();
-            StoredAssignment stored = entry.getValue();
-            if (stored.getServingGroup() < groups.size()) {
-                stored.getShardsList().forEach(assignment.shards::set);
-                addAssignment(assignment, groups.get(stored.getServingGroup()));
+        groups.addAll(domainGroups);
+        groupsByMachine.clear();
+        Map<String, ReplicaAssignment> joining = new TreeMap<>();
+        for (ReplicaAssignment assignment : domain.members()) {
+            int index = domain.keptGroups().indexOf(assignment.previousGroup.orElse(-1));
+            if (index >= 0) {
+                addAssignment(assignment, domainGroups.get(index));
             } else if (assignment.node != null) {
+                assignment.shards.clear();
                 joining.put(assignment.replica, assignment);
             }
         }
         joining.values()
                 .forEach(assignment -> addAssignment(
-                        assignment, groupsByMachine.getOrDefault(assignment.machine, findSmallestGroup())));
-        balanceGroups();
-        groups.forEach(this::assignShards);
-        return new Result(describeAssignments(), findCapacityError(assignments));
-    }
-
-    private void createGroups(List<ReplicaAssignment> assignments, List<StoredAssignment> previous) {
-        int previousCount = previous.stream()
-                .mapToInt(assignment -> assignment.getServingGroup() + 1)
-                .max()
-                .orElse(0);
-        List<List<Long>> machines = groupByMachine(assignments).stream()
-                .map(machine -> Lists.transform(machine, assignment -> assignment.maxTableBytes))
-                .toList();
-        int groupCount = memory.selectGroupCount(machines, settings.servingCopies(), previousCount);
-        Stream.<List<ReplicaAssignment>>generate(ArrayList::new)
-                .limit(groupCount)
-                .forEach(groups::add);
+                        assignment, groupsByMachine.getOrDefault(assignment.machine, findSmallestGroup(domainGroups))));
+        balanceGroups(domainGroups);
     }
 
     private void addAssignment(ReplicaAssignment assignment, List<ReplicaAssignment> group) {
@@ -108,16 +117,16 @@ final class AssignmentPlanner {
         groupsByMachine.put(assignment.machine, group);
     }
 
-    private List<ReplicaAssignment> findSmallestGroup() {
-        return Collections.min(groups, Comparator.comparingInt(AssignmentPlanner::sumCapacities));
+    private static List<ReplicaAssignment> findSmallestGroup(List<List<ReplicaAssignment>> candidates) {
+        return Collections.min(candidates, Comparator.comparingInt(ReplicaAssignment::sumCapacities));
     }
 
     /** Moves the machines with the fewest shards from the largest group to the smallest, but leaves it a whole copy. */
-    private void balanceGroups() {
+    private void balanceGroups(List<List<ReplicaAssignment>> domainGroups) {
         while (true) {
             List<ReplicaAssignment> largest =
-                    Collections.max(groups, Comparator.comparingInt(AssignmentPlanner::sumCapacities));
-            List<ReplicaAssignment> smallest = findSmallestGroup();
+                    Collections.max(domainGroups, Comparator.comparingInt(ReplicaAssignment::sumCapacities));
+            List<ReplicaAssignment> smallest = findSmallestGroup(domainGroups);
             int largestCapacity = sumCapacities(largest);
             int difference = largestCapacity - sumCapacities(smallest);
             if (difference <= largestCapacity * GROUP_CAPACITY_TOLERANCE && sumCapacities(smallest) >= shardCount) {
@@ -217,20 +226,21 @@ final class AssignmentPlanner {
     }
 
     /** Having fewer machines than copies is not an error of memory. */
-    private String findCapacityError(List<ReplicaAssignment> assignments) {
+    private String findCapacityError(List<ReplicaAssignment> assignments, boolean isDividedByZone) {
         int copies = settings.servingCopies();
         int completeCount = (int) groups.stream()
                 .filter(group -> sumCapacities(group) >= shardCount)
                 .count();
         return completeCount < Math.min(copies, groupByMachine(assignments).size())
                 ? memory.describeShortage(
-                        Lists.transform(assignments, assignment -> assignment.maxTableBytes),
-                        copies,
-                        completeCount,
-                        assignments.stream()
-                                .filter(ReplicaAssignment::isLimitedByDisk)
-                                .map(assignment -> assignment.replica)
-                                .toList())
+                                Lists.transform(assignments, assignment -> assignment.maxTableBytes),
+                                copies,
+                                completeCount,
+                                assignments.stream()
+                                        .filter(ReplicaAssignment::isLimitedByDisk)
+                                        .map(assignment -> assignment.replica)
+                                        .toList())
+                        + (isDividedByZone ? " No serving group spans zones that hold a copy each." : "")
                 : "";
     }
 
@@ -246,15 +256,5 @@ final class AssignmentPlanner {
                 .filter(ReplicaAssignment::hasFreeCapacity)
                 .min(Comparator.comparing(ReplicaAssignment::isDegraded)
                         .thenComparingInt(ReplicaAssignment::countShards));
-    }
-
-    private static int sumCapacities(List<ReplicaAssignment> assignments) {
-        return assignments.stream().mapToInt(assignment -> assignment.capacity).sum();
-    }
-
-    private static List<List<ReplicaAssignment>> groupByMachine(List<ReplicaAssignment> assignments) {
-        return List.copyOf(assignments.stream()
-                .collect(Collectors.groupingBy(assignment -> assignment.machine, TreeMap::new, Collectors.toList()))
-                .values());
     }
 }

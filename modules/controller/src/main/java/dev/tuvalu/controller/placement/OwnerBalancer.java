@@ -2,33 +2,31 @@ package dev.tuvalu.controller.placement;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import dev.tuvalu.controller.membership.LiveNode;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 
 /**
  * Evens out ownership by exchanging owners with their loaded standbys, which copies no data. Single exchanges can stop
  * at counts such as 3, 2 and 1, so it searches for the shortest chain of exchanges that ends at a trainer with fewer
- * shards.
+ * shards, or in a zone with fewer.
  */
 final class OwnerBalancer {
     private static final int TRAINERS_PER_CHAIN = 4;
 
     private final ListMultimap<String, ShardHolders> ownedShards = ArrayListMultimap.create();
-    private final Set<String> stableNames;
+    private final WorkCounts counts = new WorkCounts();
+    private final List<LiveNode> stable;
 
     private OwnerBalancer(List<ShardHolders> shards, List<LiveNode> stable) {
-        shards.stream()
-                .filter(holders -> holders.weight > 0)
-                .forEach(holders -> ownedShards.put(holders.getOwner().getName(), holders));
-        stableNames = new LinkedHashSet<>(Lists.transform(stable, LiveNode::getName));
+        shards.stream().filter(holders -> holders.weight > 0).forEach(holders -> {
+            ownedShards.put(holders.getOwner().getName(), holders);
+            counts.addWork(holders.getOwner());
+        });
+        this.stable = stable;
     }
 
     /** Applies a few chains of exchanges between {@code stable} trainers; each exchange briefly interrupts a shard. */
@@ -40,36 +38,35 @@ final class OwnerBalancer {
     }
 
     private boolean applyFirstChain() {
-        List<String> sources = stableNames.stream()
-                .sorted(Comparator.comparingInt(this::countOwned).reversed())
-                .toList();
-        for (String source : sources) {
-            if (countOwned(source) - countOwned(sources.getLast()) > 1 && applyChain(source)) {
+        List<LiveNode> sources =
+                stable.stream().sorted(counts.compareByWork().reversed()).toList();
+        for (LiveNode source : sources) {
+            if (counts.improvesBalance(source, sources.getLast()) && applyChain(source)) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean applyChain(String source) {
+    private boolean applyChain(LiveNode source) {
         Map<String, ShardHolders> reachedBy = new HashMap<>();
-        Queue<String> frontier = new ArrayDeque<>(List.of(source));
+        Queue<String> frontier = new ArrayDeque<>(List.of(source.getName()));
         while (!frontier.isEmpty()) {
             for (ShardHolders holders : ownedShards.get(frontier.remove())) {
-                String standby = holders.trainers.getLast().getName();
+                LiveNode standby = holders.trainers.getLast();
                 if (!holders.isSettled()
-                        || !stableNames.contains(standby)
-                        || !holders.trainers.getLast().isCurrent()
-                        || holders.trainers.getLast().getReport().getDiskFailing()
+                        || !stable.contains(standby)
+                        || !standby.isCurrent()
+                        || standby.getReport().getDiskFailing()
                         || standby.equals(source)
-                        || reachedBy.putIfAbsent(standby, holders) != null) {
+                        || reachedBy.putIfAbsent(standby.getName(), holders) != null) {
                     continue;
                 }
-                if (countOwned(source) - countOwned(standby) > 1) {
+                if (counts.improvesBalance(source, standby)) {
                     exchangeOwners(holders, reachedBy);
                     return true;
                 }
-                frontier.add(standby);
+                frontier.add(standby.getName());
             }
         }
         return false;
@@ -82,9 +79,5 @@ final class OwnerBalancer {
             holders.setOwner(holders.trainers.getLast());
             holders = reachedBy.get(previousOwner);
         }
-    }
-
-    private int countOwned(String trainer) {
-        return ownedShards.get(trainer).size();
     }
 }

@@ -1,7 +1,6 @@
 package dev.tuvalu.controller.placement;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.tuvalu.controller.membership.LiveNode;
 import java.util.ArrayList;
@@ -10,7 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Spreads the partitions' leaders, or their workers, evenly over a pool. Neither has state to prepare before a move.
+ * Spreads the partitions' leaders, or their workers, evenly over a pool and its zones. Neither has state to prepare before a move.
  */
 final class PartitionPlanner {
     private PartitionPlanner() {}
@@ -24,26 +23,29 @@ final class PartitionPlanner {
         if (pool.targets().isEmpty()) {
             return Collections.nCopies(previous.size(), "");
         }
-        List<String> assigned = new ArrayList<>(previous);
-        Multiset<String> partitionCounts = HashMultiset.create(previous);
-        Comparator<String> byCount = Comparator.comparingInt(partitionCounts::count);
-        Comparator<String> byLoad = byCount.thenComparingInt(HashMultiset.create(shardOwners)::count);
-        for (int partition = 0; partition < assigned.size(); partition++) {
-            if (!pool.canKeepWork(assigned.get(partition))) {
-                String target = Collections.min(Lists.transform(pool.targets(), LiveNode::getName), byLoad);
-                assigned.set(partition, target);
-                partitionCounts.add(target);
+        var counts = new WorkCounts();
+        previous.stream().filter(pool::canKeepWork).map(pool.eligible()::get).forEach(counts::addWork);
+        Multiset<String> ownedCounts = HashMultiset.create(shardOwners);
+        Comparator<LiveNode> byLoad =
+                counts.compareByWork().thenComparingInt(node -> ownedCounts.count(node.getName()));
+        List<LiveNode> assigned = new ArrayList<>();
+        for (String name : previous) {
+            LiveNode node = pool.canKeepWork(name) ? pool.findUsable(name) : null;
+            if (node == null) {
+                node = Collections.min(pool.targets(), byLoad);
+                counts.addWork(node);
             }
+            assigned.add(node);
         }
         List<LiveNode> current =
                 pool.stable().stream().filter(LiveNode::isCurrent).toList();
         if (!current.isEmpty()) {
-            String source = Collections.max(assigned, byCount);
-            String target = Collections.min(Lists.transform(current, LiveNode::getName), byCount);
-            if (partitionCounts.count(source) - partitionCounts.count(target) > 1) {
+            LiveNode source = Collections.max(assigned, counts.compareByWork());
+            LiveNode target = Collections.min(current, counts.compareByWork());
+            if (counts.improvesBalance(source, target)) {
                 assigned.set(assigned.lastIndexOf(source), target);
             }
         }
-        return assigned;
+        return assigned.stream().map(LiveNode::getName).toList();
     }
 }

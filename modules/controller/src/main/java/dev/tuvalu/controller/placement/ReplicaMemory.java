@@ -84,10 +84,14 @@ public record ReplicaMemory(int shardCount, long shardBytes, long shardDiskBytes
      * @param machines for each machine, the {@code table.max_memory} of its replicas
      */
     int selectGroupCount(Collection<List<Long>> machines, int copies, int previousGroupCount) {
-        int fittingCount = Math.min(
+        return Math.clamp(countFittingGroups(machines, previousGroupCount), 1, copies);
+    }
+
+    /** Returns how many whole copies the machines hold. One beyond {@code previousGroupCount} needs a larger margin. */
+    int countFittingGroups(Collection<List<Long>> machines, int previousGroupCount) {
+        return Math.min(
                 Math.max(previousGroupCount, countGroups(machines, NEW_GROUP_PERCENT)),
                 countGroups(machines, LOADING_PERCENT));
-        return Math.clamp(fittingCount, 1, copies);
     }
 
     /** Explains to an operator why only {@code completeCount} of {@code copies} serving groups hold every shard. */

@@ -3,10 +3,12 @@ package dev.tuvalu.controller.placement;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import dev.tuvalu.controller.ControllerSettings;
 import dev.tuvalu.controller.membership.LiveNode;
 import dev.tuvalu.controller.proto.StoredAssignment;
 import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.cluster.Zones;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
@@ -32,7 +34,7 @@ import java.util.stream.Stream;
  * them. Meanwhile it gives up each retained copy that some assignment's replica has loaded, so that two full replicas do not
  * wait for each other.
  *
- * <p>Scorers have no assignment. They follow every shard, and are spread over the serving groups whose holders they prefer.
+ * <p>Scorers have no assignment. They follow every shard, and are spread over the serving groups of their zone, whose holders they prefer.
  */
 final class ReplicaPlanner {
     /** The replicas that hold a shard, in order of name, and those of them that are offered to peers once loaded. */
@@ -182,14 +184,20 @@ final class ReplicaPlanner {
     }
 
     private void assignScorerGroups() {
-        int[] groups = replicas.stream()
-                .mapToInt(replica -> getServingGroup(replica.getName()))
-                .distinct()
-                .sorted()
-                .toArray();
-        for (int index = 0; index < scorers.size() && groups.length > 0; index++) {
-            servingGroups.put(scorers.get(index).getName(), groups[index % groups.length]);
-        }
+        Multimaps.asMap(Multimaps.index(scorers, LiveNode::getZone)).forEach((zone, zoneScorers) -> {
+            List<LiveNode> zoneHolders = replicas.stream()
+                    .filter(replica -> Zones.isSameZone(zone, replica.getZone()))
+                    .toList();
+            int[] groups = (zoneHolders.isEmpty() ? replicas : zoneHolders)
+                    .stream()
+                            .mapToInt(replica -> getServingGroup(replica.getName()))
+                            .distinct()
+                            .sorted()
+                            .toArray();
+            for (int index = 0; index < zoneScorers.size() && groups.length > 0; index++) {
+                servingGroups.put(zoneScorers.get(index).getName(), groups[index % groups.length]);
+            }
+        });
     }
 
     /** A replica without an assignment keeps its group. When it holds every shard, that group has no other member. */

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Gives each shard an owner and one standby on another machine, and evens out the copies per trainer.
+ * Gives each shard an owner and one standby on another machine and in another zone, and evens out the copies per trainer.
  *
  * <p>A move needs no state of its own. It starts by appending a second standby; while a shard has three trainers, one
  * of the first two is leaving, and it is removed once the other two have loaded the shard, unless neither of their
@@ -239,7 +239,7 @@ public final class ShardPlanner {
                 .filter(trainer -> !holders.trainers.contains(trainer))
                 // When every holder is leaving, the new standby is the next owner.
                 .filter(trainer -> canAddStandby(holders, trainer) || (staying.isEmpty() && canOwnAnother(trainer)))
-                .min(Comparator.comparing(partner::sharesMachine)
+                .min(Comparator.comparingInt(partner::countSharedDomains)
                         .thenComparing(compareByCopies())
                         // Distinct standbys spread a failed owner's shards over several trainers.
                         .thenComparingInt(trainer -> pairCounts.count(List.of(partner.getName(), trainer.getName()))))
@@ -277,15 +277,19 @@ public final class ShardPlanner {
         holders.leaving.clear();
     }
 
-    /** Starts the move to {@code target} that most improves first the spread over machines, then the balance. */
+    /** Starts the move to {@code target} that most improves first the spread over machines and zones, then the balance. */
     private void startMove(LiveNode target) {
         if (!canLoad(target) || !memory.canAddStandby(target, copyCounts.count(target.getName()))) {
             return;
         }
+        var counts = new WorkCounts();
+        pool.usable().values().forEach(trainer -> counts.addWork(trainer, copyCounts.count(trainer.getName())));
         ShardHolders best = null;
-        int bestGain = 1;
+        int bestGain = 0;
         for (ShardHolders holders : shards) {
-            int gain = holders.isSettled() && !holders.trainers.contains(target) ? computeGain(holders, target) : 0;
+            int gain = holders.isSettled() && !holders.trainers.contains(target)
+                    ? computeGain(holders, target, counts)
+                    : 0;
             if (gain > bestGain) {
                 best = holders;
                 bestGain = gain;
@@ -297,20 +301,23 @@ public final class ShardPlanner {
         }
     }
 
-    private int computeGain(ShardHolders holders, LiveNode target) {
-        LiveNode owner = holders.getOwner();
-        if (owner.sharesMachine(holders.trainers.getLast()) && !owner.sharesMachine(target)) {
-            return Integer.MAX_VALUE;
-        }
+    private int computeGain(ShardHolders holders, LiveNode target, WorkCounts counts) {
         LiveNode source = chooseLeaving(holders.trainers, target);
-        return holders.weight * (copyCounts.count(source.getName()) - copyCounts.count(target.getName()));
+        LiveNode partner = source.equals(holders.getOwner()) ? holders.trainers.getLast() : holders.getOwner();
+        int spreadGain = partner.countSharedDomains(source) - partner.countSharedDomains(target);
+        if (spreadGain != 0) {
+            return spreadGain > 0 ? Integer.MAX_VALUE : 0;
+        }
+        return counts.improvesBalance(source, target)
+                ? holders.weight * (counts.getNodeCount(source) - counts.getNodeCount(target))
+                : 0;
     }
 
     /** Chooses among the first two trainers; on a tie the standby leaves, which avoids a takeover. */
     private LiveNode chooseLeaving(List<LiveNode> trainers, LiveNode incoming) {
         return Collections.max(
                 trainers.subList(0, COPY_COUNT).reversed(),
-                Comparator.comparing(incoming::sharesMachine).thenComparing(compareByCopies()));
+                Comparator.comparingInt(incoming::countSharedDomains).thenComparing(compareByCopies()));
     }
 
     private void addTrainer(ShardHolders holders, LiveNode trainer) {

@@ -1,5 +1,6 @@
 package dev.tuvalu.core.cluster;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
@@ -10,6 +11,7 @@ import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An indexed placement. Before the first placement arrives, every assignment is empty. */
@@ -22,11 +24,19 @@ public final class ClusterView {
     private final Placement placement;
     private final ImmutableMap<String, Member> members;
     private final ImmutableListMultimap<Role, Member> membersByRole;
+    private final ImmutableList<String> zones;
 
     public ClusterView(Placement placement) {
         this.placement = placement;
         this.members = Maps.uniqueIndex(placement.getMembersList(), Member::getName);
         this.membersByRole = Multimaps.index(placement.getMembersList(), Member::getRole);
+        this.zones = Stream.concat(
+                        placement.getMembersList().stream(), placement.getRecord().getMissingMembersList().stream())
+                .map(Member::getZone)
+                .filter(zone -> !zone.isEmpty())
+                .distinct()
+                .sorted()
+                .collect(ImmutableList.toImmutableList());
     }
 
     public Placement getPlacement() {
@@ -51,6 +61,11 @@ public final class ClusterView {
     public String getZone(String name) {
         Member member = members.get(name);
         return member == null ? "" : member.getZone();
+    }
+
+    /** Lists the zones of the live and the missing members, in order of name. */
+    public List<String> listZones() {
+        return zones;
     }
 
     public boolean isScorer(String name) {

@@ -17,4 +17,14 @@ public final class Zones {
                 zone);
         return zone;
     }
+
+    /** Returns whether both zones are known and equal. */
+    public static boolean isSameZone(String first, String second) {
+        return !first.isEmpty() && first.equals(second);
+    }
+
+    /** Returns whether both zones are known and differ. */
+    public static boolean isOtherZone(String first, String second) {
+        return !first.isEmpty() && !second.isEmpty() && !first.equals(second);
+    }
 }
