@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.typesafe.config.Config;
+import dev.tuvalu.core.data.ActionKind;
+import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.InputFiles;
@@ -59,13 +61,17 @@ final class EvaluateCommand extends Subcommand {
                 EventSchema.fromTopology(schema.buildTopology().build());
         List<Path> files = input.listFiles();
         checkPredictionsFile(files);
+        List<ActionKind> actionKinds = eventSchema.getActionNames().stream()
+                .map(name -> ActionKind.fromAction(name, schema.objectives()))
+                .toList();
         List<Quality> qualities;
         SortedEvents.Summary summary;
         try (var evaluator = new Evaluator(schema, config, config.getDuration("trainer.batch_interval"));
                 SortedEvents history = input.loadEvents(files, eventSchema);
-                PredictionWriter predictions =
-                        predictionsFile == null ? null : new PredictionWriter(predictionsFile, schema.objectives())) {
-            qualities = evaluateEvents(evaluator, history, predictions);
+                PredictionWriter predictions = predictionsFile == null
+                        ? null
+                        : new PredictionWriter(predictionsFile, schema.objectives(), evaluator::computeScores)) {
+            qualities = evaluateEvents(evaluator, history, predictions, actionKinds);
             summary = history.getSummary();
         }
         printResult(schema.objectives(), qualities, summary);
@@ -84,7 +90,11 @@ final class EvaluateCommand extends Subcommand {
     }
 
     private List<Quality> evaluateEvents(
-            Evaluator evaluator, SortedEvents history, @Nullable PredictionWriter predictions) throws IOException {
+            Evaluator evaluator,
+            SortedEvents history,
+            @Nullable PredictionWriter predictions,
+            List<ActionKind> actionKinds)
+            throws IOException {
         if (predictions != null) {
             evaluator.setRecorder(predictions);
         }
@@ -102,7 +112,12 @@ final class EvaluateCommand extends Subcommand {
             if (predictions != null) {
                 predictions.addRowNumber(event.getRowNumber());
             }
-            event.addToBatch(evaluator.startEvent(timestampMillis));
+            EventBatch batch = evaluator.startEvent(timestampMillis);
+            event.addToBatch(batch);
+            int actionIndex = event.getOutcome().actionIndex();
+            if (actionIndex >= 0) {
+                batch.getEventLabels().setActionKind(batch.getSize() - 1, actionKinds.get(actionIndex));
+            }
         });
         return evaluator.finish();
     }

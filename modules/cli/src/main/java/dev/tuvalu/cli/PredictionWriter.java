@@ -11,19 +11,22 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.UnaryOperator;
 
-/** Writes predictions as CSV, each with the number of its row in the input. */
+/** Writes predictions as CSV, each with the number of its row in the input and the score of the first objective. */
 final class PredictionWriter implements PredictionRecorder, Closeable {
     private final Writer output;
+    private final UnaryOperator<float[][]> computeScores;
     private final Queue<Long> pendingRowNumbers = new ArrayDeque<>();
 
-    PredictionWriter(Path file, List<String> objectives) throws IOException {
+    PredictionWriter(Path file, List<String> objectives, UnaryOperator<float[][]> computeScores) throws IOException {
+        this.computeScores = computeScores;
         output = Files.newBufferedWriter(file);
         output.write("row,label,prediction");
         for (int objective = 1; objective < objectives.size(); objective++) {
             output.write(",label_%1$s,prediction_%1$s".formatted(objectives.get(objective)));
         }
-        output.write('\n');
+        output.write(",score\n");
     }
 
     /** Announces the next event, before the evaluator receives it. */
@@ -33,6 +36,7 @@ final class PredictionWriter implements PredictionRecorder, Closeable {
 
     @Override
     public void recordPredictions(float[][] probabilities, EventLabels labels) {
+        float[] scores = computeScores.apply(probabilities)[0];
         try {
             for (int event = 0; event < labels.getSize(); event++) {
                 output.write(pendingRowNumbers.remove().toString());
@@ -40,7 +44,7 @@ final class PredictionWriter implements PredictionRecorder, Closeable {
                     output.write("," + (labels.hasLabel(event, objective) ? labels.getLabel(event, objective) : "")
                             + "," + probabilities[objective][event]);
                 }
-                output.write('\n');
+                output.write("," + scores[event] + "\n");
             }
         } catch (IOException error) {
             throw new UncheckedIOException("cannot write --predictions: " + error.getMessage(), error);

@@ -78,7 +78,15 @@ class DataCommandsTest {
         EvaluateRun run = runEvaluate(writeFile(text.toString()), "--skip-invalid", "--predictions", predictions);
 
         List<String> lines = Files.readAllLines(predictions);
-        assertThat(lines).hasSize(2_501).startsWith("row,label,prediction", "2500,0,0.5", "2501,1,0.5", "2496,0,0.5");
+        assertThat(lines)
+                .hasSize(2_501)
+                .startsWith("row,label,prediction,score", "2500,0,0.5,0.5", "2501,1,0.5,0.5", "2496,0,0.5,0.5");
+        assertThat(lines.subList(100, lines.size())).allSatisfy(line -> {
+            List<String> values = Splitter.on(',').splitToList(line);
+            boolean isSkippedCategory = values.get(1).equals("0");
+            assertThat(Double.parseDouble(values.get(3)) < Double.parseDouble(values.get(2)))
+                    .isEqualTo(isSkippedCategory);
+        });
         double lossSum = 0;
         for (String line : lines.subList(1, lines.size())) {
             List<String> values = Splitter.on(',').splitToList(line);

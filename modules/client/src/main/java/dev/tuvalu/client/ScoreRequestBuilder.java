@@ -56,6 +56,12 @@ public final class ScoreRequestBuilder {
         return this;
     }
 
+    /** Adds {@code predictions} and {@code objective_predictions} to the response: the calibrated values, without the reaction to skips. */
+    public ScoreRequestBuilder setIncludePredictions(boolean includePredictions) {
+        request.setIncludePredictions(includePredictions);
+        return this;
+    }
+
     public ScoreRequest build() {
         return request.clone().addAllColumns(candidates.build()).build();
     }

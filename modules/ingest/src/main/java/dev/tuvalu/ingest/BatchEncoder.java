@@ -1,5 +1,6 @@
 package dev.tuvalu.ingest;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
@@ -14,6 +15,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.LabelColumn;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.data.ActionKind;
 import dev.tuvalu.core.data.ActionMasks;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.StoredBatch;
@@ -125,6 +127,7 @@ public final class BatchEncoder {
         var omittedMasks = new byte[positiveMasks.length];
         Arrays.fill(omittedMasks, (byte) ((1 << schema.getObjectiveCount()) - 1));
         addActions(schema, request, positiveMasks, omittedMasks);
+        batch.setActionKinds(encodeActionKinds(schema, request));
         for (LabelColumn labels : request.getLabelsList()) {
             addLabels(
                     schema.objectives().indexOf(labels.getObjective()),
@@ -136,6 +139,20 @@ public final class BatchEncoder {
         if (!Arrays.equals(omittedMasks, new byte[omittedMasks.length])) {
             batch.setOmittedLabels(UnsafeByteOperations.unsafeWrap(omittedMasks));
         }
+    }
+
+    private static ByteString encodeActionKinds(Schema schema, SendEventsRequest request) {
+        byte[] codesByAction = Bytes.toArray(Lists.transform(
+                request.getActionNamesList(),
+                name -> (name.equals(EventOutcomes.NO_ACTION)
+                                ? ActionKind.NONE
+                                : ActionKind.fromAction(name, schema.objectives()))
+                        .getCode()));
+        byte[] codes = request.getActions().toByteArray();
+        for (int event = 0; event < codes.length; event++) {
+            codes[event] = codesByAction[Byte.toUnsignedInt(codes[event])];
+        }
+        return UnsafeByteOperations.unsafeWrap(codes);
     }
 
     private static void addLabels(int objective, byte[] labels, byte[] positiveMasks, byte[] omittedMasks) {

@@ -172,7 +172,7 @@ final class IngestNodeTest {
 
     @Test
     void refusesAtBacklogLimitAcrossFailoverUntilEventsAreTrained() {
-        startCluster("ingest.max_backlog = 10000");
+        startCluster("ingest.max_backlog = 10330");
         IntStream.range(0, 3).forEach(number -> cluster.sendBatch(leader, createBatch(number, 100)));
         cluster.runForMillis(15_000);
         cluster.sendBatch(leader, createBatch(3, 100));

@@ -97,6 +97,8 @@ final class FakeCluster implements ClusterConnection {
     public CompletableFuture<ScoreResponse> scoreCandidates(Topology.Node node, ScoreRequest request) {
         return completedFuture(ScoreResponse.newBuilder()
                 .addAllScores(Collections.nCopies(request.getColumns(1).getIdsCount(), 0.5f))
+                .addAllPredictions(Collections.nCopies(
+                        request.getIncludePredictions() ? request.getColumns(1).getIdsCount() : 0, 0.5f))
                 .setTokenReflected(true)
                 .setReplica(node.getName())
                 .build());

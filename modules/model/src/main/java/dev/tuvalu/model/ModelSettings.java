@@ -5,6 +5,7 @@ import com.typesafe.config.Config;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.data.SchemaParser;
 import dev.tuvalu.model.math.MatrixMath;
+import dev.tuvalu.table.skip.SkipRule;
 import java.util.stream.IntStream;
 
 /**
@@ -13,7 +14,11 @@ import java.util.stream.IntStream;
  * @param features by feature ID
  */
 public record ModelSettings(
-        int hiddenUnitCount, float denseVariance, float embeddingDecay, ImmutableList<FeatureSettings> features) {
+        int hiddenUnitCount,
+        float denseVariance,
+        float embeddingDecay,
+        SkipRule skipRule,
+        ImmutableList<FeatureSettings> features) {
     /** The keys of this module that stored data depends on. The others may change at any restart. */
     public static final ImmutableList<String> FIXED_KEYS = ImmutableList.of("model.hidden_units");
 
@@ -54,6 +59,7 @@ public record ModelSettings(
                 hiddenUnitCount,
                 readFloat(config, "model.dense_variance", 0, 10),
                 readFloat(config, "model.embedding_decay", 0, 0.01),
+                new SkipRule(config.getInt("model.skip_window"), config.getInt("model.skip_duration")),
                 config.getStringList("model.features").stream()
                         .map(name -> FeatureSettings.fromConfig(config, name))
                         .collect(ImmutableList.toImmutableList()));

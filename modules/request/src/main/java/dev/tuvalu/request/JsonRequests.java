@@ -40,7 +40,9 @@ public final class JsonRequests {
         candidateFeatures = listFeatures(schema, Schema.Side.CANDIDATE);
         candidateFields = listFieldNames(candidateFeatures, List.of());
         eventFields = JsonEvents.listFieldNames(schema);
-        scoreFields = listFieldNames(requestFeatures, List.of("candidates", "min_token", "max_wait_ms", "allow_stale"));
+        scoreFields = listFieldNames(
+                requestFeatures,
+                List.of("candidates", "min_token", "max_wait_ms", "allow_stale", "include_predictions"));
     }
 
     public Schema getSchema() {
@@ -74,6 +76,7 @@ public final class JsonRequests {
                 case "min_token" -> request.setMinToken(reader.readString());
                 case "max_wait_ms" -> request.setMaxWaitMs(reader.readInteger(Limits.MAX_WAIT_MILLIS));
                 case "allow_stale" -> request.setAllowStale(reader.readBoolean());
+                case "include_predictions" -> request.setIncludePredictions(reader.readBoolean());
                 default -> {
                     var column = new JsonColumn(requestFeatures.get(field));
                     column.readValue(reader, 0);

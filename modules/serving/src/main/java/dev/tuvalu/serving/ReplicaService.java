@@ -13,6 +13,8 @@ import dev.tuvalu.core.service.ScoringService;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.Scorer;
 import dev.tuvalu.model.row.RowIndexes;
+import dev.tuvalu.model.skip.SkipFeatures;
+import dev.tuvalu.model.skip.SkipReaction;
 import dev.tuvalu.shard.read.FreshnessProof;
 import dev.tuvalu.shard.read.PublicRows;
 import dev.tuvalu.shard.read.ReadOptions;
@@ -20,13 +22,16 @@ import dev.tuvalu.shard.read.RowRead;
 import dev.tuvalu.shard.read.RowReadPool;
 import dev.tuvalu.shard.read.ShardReader;
 import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Scores candidates on a replica. */
 public final class ReplicaService implements ScoringService {
     /** One thread's reusable buffers. A reference to the service would keep a stopped node in memory as long as the thread. */
-    private record Scratch(ModelSettings settings, Scorer scorer, ColumnDeduplicator deduplicator) {}
+    private record Scratch(
+            ModelSettings settings, SkipFeatures skipFeatures, Scorer scorer, ColumnDeduplicator deduplicator) {}
 
     private final NodeContext context;
     private final Schema schema;
@@ -63,15 +68,31 @@ public final class ReplicaService implements ScoringService {
         int candidateCount = schema.countCandidates(request);
         addKeys(request, candidateCount, read.getKeys(), rowIndexes);
         read.begin(options, true, context.getNanos());
+        SkipFeatures skipFeatures = getScratch().skipFeatures;
+        int user = skipFeatures.findUser(rowIndexes, 0);
+        if (user >= 0) {
+            read.requestDemotions(read.getKeys().getHash(user));
+        }
         return reader.readRows(read, () -> {
-            ScoreResponse response = buildScores(read, rowIndexes, candidateCount);
+            var reaction = new SkipReaction(skipFeatures, read.getKeys(), rowIndexes, user, read.getDemotions());
+            ScoreResponse response = buildScores(read, reaction, candidateCount, request.getIncludePredictions());
             pool.releaseRead(read);
             return response;
         });
     }
 
+    /** Returns this thread's buffers for the current settings. */
+    private Scratch getScratch() {
+        ModelSettings settings = modelSettings.get();
+        if (!scratches.get().settings.equals(settings)) {
+            scratches.set(createScratch(settings));
+        }
+        return scratches.get();
+    }
+
     private Scratch createScratch(ModelSettings settings) {
-        return new Scratch(settings, new Scorer(schema, settings), new ColumnDeduplicator());
+        return new Scratch(
+                settings, new SkipFeatures(schema, settings), new Scorer(schema, settings), new ColumnDeduplicator());
     }
 
     /** Adds the request's keys, and lists the key index of each ID in schema order. */
@@ -114,15 +135,15 @@ public final class ReplicaService implements ScoringService {
         return starts;
     }
 
-    private ScoreResponse buildScores(RowRead read, RowIndexes rowIndexes, int candidateCount) {
-        ModelSettings settings = modelSettings.get();
-        if (!scratches.get().settings.equals(settings)) {
-            scratches.set(createScratch(settings));
-        }
-        float[][] scores = scratches
-                .get()
-                .scorer
-                .scoreCandidates(read.getNetwork(settings), read.getKeys(), read.getRows(), rowIndexes, candidateCount);
+    private ScoreResponse buildScores(
+            RowRead read, SkipReaction reaction, int candidateCount, boolean includePredictions) {
+        Scratch scratch = getScratch();
+        float[][] values = scratch.scorer.scoreCandidates(
+                read.getNetwork(scratch.settings),
+                read.getKeys(),
+                read.getRows(),
+                reaction.rowIndexes(),
+                candidateCount);
         boolean isStale = reader.isStale(read);
         if (isStale) {
             staleResponses.increment();
@@ -134,17 +155,30 @@ public final class ReplicaService implements ScoringService {
                 .setStale(isStale)
                 .setTokenReflected(read.isTokenReflected())
                 .setReplica(context.name());
-        for (int index = 0; index < candidateCount; index++) {
-            response.addScores(scores[0][index]);
+        if (includePredictions) {
+            for (int index = 0; index < candidateCount; index++) {
+                response.addPredictions(values[0][index]);
+            }
+            response.addAllObjectivePredictions(listObjectiveValues(values, candidateCount));
         }
+        reaction.demoteCandidates(read.getRows(), values, candidateCount);
+        for (int index = 0; index < candidateCount; index++) {
+            response.addScores(values[0][index]);
+        }
+        return response.addAllObjectiveScores(listObjectiveValues(values, candidateCount))
+                .build();
+    }
+
+    private List<ObjectiveScores> listObjectiveValues(float[][] values, int candidateCount) {
+        var messages = new ArrayList<ObjectiveScores>();
         for (int objective = 0; objective < schema.objectives().size(); objective++) {
-            var objectiveScores = ObjectiveScores.newBuilder()
+            var message = ObjectiveScores.newBuilder()
                     .setObjective(schema.objectives().get(objective));
             for (int index = 0; index < candidateCount; index++) {
-                objectiveScores.addScores(scores[objective][index]);
+                message.addScores(values[objective][index]);
             }
-            response.addObjectiveScores(objectiveScores);
+            messages.add(message.build());
         }
-        return response.build();
+        return messages;
     }
 }

@@ -9,7 +9,7 @@ import dev.tuvalu.shard.proto.Step;
 
 /** Parses the stored messages of {@code shard.proto} and checks their format version. */
 public final class ShardFormat {
-    public static final int VERSION = 3;
+    public static final int VERSION = 4;
 
     private ShardFormat() {}
 
@@ -27,9 +27,15 @@ public final class ShardFormat {
 
     /** Returns the step in the form that a follower with or without optimizer state receives. */
     public static Step selectColumns(Step step, boolean withOptimizer) {
-        return withOptimizer || (step.getOptimizer().isEmpty() && !step.hasDeletions())
-                ? step
-                : step.toBuilder().clearOptimizer().clearDeletions().build();
+        if (withOptimizer || (step.getOptimizer().isEmpty() && !step.hasDeletions() && !step.hasSkips())) {
+            return step;
+        }
+        Step.Builder selected =
+                step.toBuilder().clearOptimizer().clearDeletions().clearSkips();
+        if (!step.getSkips().getDemotions().isEmpty()) {
+            selected.getSkipsBuilder().setDemotions(step.getSkips().getDemotions());
+        }
+        return selected.build();
     }
 
     static void checkStepVersion(Step step) {

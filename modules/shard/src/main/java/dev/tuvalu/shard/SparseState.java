@@ -55,7 +55,12 @@ public final class SparseState implements ShardState {
     @Override
     public void applyStep(Step step) {
         table.applyStep(
-                step.getVersion(), step.getClockMillis(), step.getRows(), step.getOptimizer(), step.getDormant());
+                step.getVersion(),
+                step.getClockMillis(),
+                step.getRows(),
+                step.getOptimizer(),
+                step.getDormant(),
+                step.getSkips());
         if (step.hasDeletions()) {
             addDeletions(step.getDeletions());
         }

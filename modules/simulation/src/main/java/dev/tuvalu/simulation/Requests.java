@@ -42,7 +42,8 @@ public final class Requests {
     }
 
     public ScoreRequest.Builder drawScoreRequest() {
-        return createScoreRequest(feature -> drawColumn(feature, CANDIDATE_COUNT));
+        return createScoreRequest(feature -> drawColumn(feature, CANDIDATE_COUNT))
+                .setIncludePredictions(true);
     }
 
     /** Creates a request with enough candidates to include each shard. */

@@ -7,6 +7,7 @@ import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.proto.Role;
 import java.time.Duration;
@@ -36,7 +37,7 @@ class LearningTest {
                 restartTrainers(scenario);
             }
             long[] ids = random.longs(15, 0, ID_COUNT).toArray();
-            scoreSum += scoreCandidates(scenario, ids[0]).get((int) ids[0]);
+            scoreSum += scoreCandidates(scenario, ids[0]).getPredictions((int) ids[0]);
             // 12 positives and 3 negatives of weight 10.
             var outcomes = new EventOutcomes();
             for (int event = 0; event < ids.length; event++) {
@@ -51,7 +52,7 @@ class LearningTest {
 
     @Test
     void aRunOfSkipsContinuesAfterARestart() {
-        // Only the run, and not the gradients, can then change the user's embedding.
+        // Only the reaction, and not the gradients, can then change the user's ranking.
         var scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides("features.user.embedding_variance=1e-6"));
         long user = 1000;
         sendEventsOfOtherUsers(scenario);
@@ -59,13 +60,13 @@ class LearningTest {
         sendSkip(scenario, user);
         restartTrainers(scenario);
         sendEventsOfOtherUsers(scenario);
-        List<Float> before = scoreCandidates(scenario, user);
+        List<Float> before = scoreCandidates(scenario, user).getScoresList();
 
         sendSkip(scenario, user);
 
-        List<Float> after = scoreCandidates(scenario, user);
+        List<Float> after = scoreCandidates(scenario, user).getScoresList();
         assertThat(before.getFirst()).isEqualTo(Collections.max(before));
-        assertThat(after.getFirst()).isLessThan(Collections.max(after));
+        assertThat(after.getFirst()).isEqualTo(Collections.min(after));
     }
 
     /** Category 0 has 80% positive events, and the others 50%. The clip and the author are not candidates. */
@@ -106,17 +107,16 @@ class LearningTest {
         scenario.awaitStableCluster();
     }
 
-    private static List<Float> scoreCandidates(Scenario scenario, long user) {
+    private static ScoreResponse scoreCandidates(Scenario scenario, long user) {
         var request = ScoreRequest.newBuilder()
                 .setAllowStale(true)
+                .setIncludePredictions(true)
                 .addColumns(Column.newBuilder().setFeature("user").addIds(user));
         for (String feature : List.of("clip", "author", "category")) {
             request.addColumns(Column.newBuilder().setFeature(feature).addAllIds(IDS));
         }
         SimulatedCluster cluster = scenario.cluster;
         return cluster.awaitResult(
-                        cluster.getClient().scoreCandidates(cluster.getNode("replica-0"), request.build()),
-                        Scenario.TIMEOUT)
-                .getScoresList();
+                cluster.getClient().scoreCandidates(cluster.getNode("replica-0"), request.build()), Scenario.TIMEOUT);
     }
 }

@@ -17,7 +17,7 @@ package dev.tuvalu.snapshot;
  * without row_count holds only the record of deletions.
  */
 final class SnapshotFormat {
-    static final int VERSION = 2;
+    static final int VERSION = 3;
     static final String MANIFEST_FILE = "manifest.json";
     static final String CONFIG_FILE = "model.conf";
     static final String LIFECYCLE_FILE = "lifecycle.bin";

@@ -2,15 +2,19 @@ package dev.tuvalu.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowValuesBuilder;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.table.dormant.DormantTier;
 import dev.tuvalu.table.dormant.StoredRows;
 import dev.tuvalu.table.memory.RowFormat;
 import dev.tuvalu.table.memory.RowStore;
+import dev.tuvalu.table.skip.SkipStore;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -46,6 +50,7 @@ public final class RangeReader {
         RowStore store = table.getStore();
         RowFormat format = store.getFormat();
         checkArgument(format.hasOptimizerState(), "table has no optimizer state");
+        SkipStore skips = table.getSkipStore();
         var rows = new RowValuesBuilder(format.weightCount());
         var weights = new short[format.weightCount()];
         store.visitRange(range, position -> {
@@ -58,8 +63,11 @@ public final class RangeReader {
                     format.getOptimizerState(row),
                     format.getEventCount(row),
                     clockMillis - format.getUpdateMillis(row));
+            rows.setSkipHistory(skips.encodeHistory(KeyBatch.hashKey(format.getFeature(row), format.getId(row))));
             return true;
         });
+        // The scans finish later and on another thread, when the histories may have changed.
+        Map<Long, ByteString> histories = table.getDormantRowCount() == 0 ? Map.of() : skips.encodeHistories(range);
         DormantTier tier = table.getDormantTier();
         List<CompletableFuture<StoredRows>> scans = tier == null
                 ? List.of()
@@ -79,6 +87,7 @@ public final class RangeReader {
                             part.getOptimizerState(index),
                             part.getEventCount(index),
                             clockMillis - part.getUpdateMillis(index));
+                    rows.setSkipHistory(histories.getOrDefault(part.getHash(index), ByteString.EMPTY));
                 }
             }
             return RowOperation.newBuilder()
@@ -88,9 +97,16 @@ public final class RangeReader {
         });
     }
 
+    /** Returns the number of rows that have the size of a segment's skip histories. */
+    private static int countHistoryRows(ShardTable table, int segment) {
+        return (int) (table.getSkipStore().estimateHistoryBytes(segment)
+                / table.getLayout().getRowBytes());
+    }
+
     private static long countRows(ShardTable table, int segment) {
         DormantTier tier = table.getDormantTier();
         return table.getStore().getSegment(segment).getRowCount()
+                + countHistoryRows(table, segment)
                 + (tier == null ? 0L : tier.getSegment(segment).getRowCount());
     }
 
@@ -102,6 +118,10 @@ public final class RangeReader {
                     : tier.getSegment(range.getFirstSegment()).estimateRowCount(range.getMinHash(), range.getMaxHash())
         };
         table.getStore().visitRange(range, _ -> ++rowCount[0] > 0);
+        rowCount[0] += table.getSkipStore().encodeHistories(range).values().stream()
+                        .mapToInt(ByteString::size)
+                        .sum()
+                / table.getLayout().getRowBytes();
         if (rowCount[0] <= maxRowCount || range.getMinHash() == range.getMaxHash()) {
             return range;
         }

@@ -8,6 +8,7 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.proto.DormantChanges;
+import dev.tuvalu.core.proto.SkipChanges;
 import dev.tuvalu.table.codec.FrameFormat;
 import dev.tuvalu.table.codec.SegmentDigest;
 import dev.tuvalu.table.codec.SegmentImage;
@@ -17,6 +18,7 @@ import dev.tuvalu.table.memory.RowFormat;
 import dev.tuvalu.table.memory.RowStore;
 import dev.tuvalu.table.memory.Segment;
 import dev.tuvalu.table.memory.TableMemory;
+import dev.tuvalu.table.skip.SkipStore;
 import dev.tuvalu.table.step.StepApplier;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -41,6 +43,7 @@ public final class ShardTable implements AutoCloseable {
 
     private final TableMemory memory;
     private final RowStore store;
+    private final SkipStore skips;
     private final SegmentVersions segmentVersions;
     private final ActiveRegion activeRegion;
     private final StepApplier applier;
@@ -58,6 +61,7 @@ public final class ShardTable implements AutoCloseable {
         this.tier = tier;
         this.memory = memory;
         this.store = new RowStore(layout, memory);
+        this.skips = new SkipStore(layout.segmentCount(), layout.hasOptimizerState(), memory);
         this.segmentVersions = new SegmentVersions(layout.segmentCount(), version);
         this.activeRegion = new ActiveRegion(activeRowLimit, layout.segmentCount());
         this.applier = new StepApplier(store, segmentVersions, activeRegion);
@@ -106,6 +110,17 @@ public final class ShardTable implements AutoCloseable {
     /** The same for a step that may change dormant rows. */
     public void applyStep(
             long version, long clockMillis, ByteString rows, ByteString optimizer, DormantChanges dormant) {
+        applyStep(version, clockMillis, rows, optimizer, dormant, SkipChanges.getDefaultInstance());
+    }
+
+    /** The same for a step that may also change skip records. */
+    public void applyStep(
+            long version,
+            long clockMillis,
+            ByteString rows,
+            ByteString optimizer,
+            DormantChanges dormant,
+            SkipChanges skipChanges) {
         checkOpen();
         checkArgument(version >= 1, "version is %s; expected 1 or more", version);
         if (version - 1 < minVersion || version - 1 > maxVersion) {
@@ -118,6 +133,10 @@ public final class ShardTable implements AutoCloseable {
         if (dormant.getSerializedSize() > 0) {
             recordDiskUse();
             changeRowsOrClose(() -> applier.applyDormantChanges(version, dormant, tier));
+        }
+        if (skipChanges.getSerializedSize() > 0) {
+            changeRowsOrClose(() -> skips.applyChanges(
+                    version, clockMillis, skipChanges, hash -> segmentVersions.getVersion(hash) == version - 1));
         }
         segmentVersions.advanceVersions(version);
         publishState();
@@ -165,7 +184,12 @@ public final class ShardTable implements AutoCloseable {
                 !withOptimizerState || getLayout().hasOptimizerState(),
                 "withOptimizerState is true, but the table has no optimizer state");
         return SegmentImage.encodeSegment(
-                store, segment, getSegmentVersion(segment), withOptimizerState, activeRowLimit);
+                store,
+                segment,
+                getSegmentVersion(segment),
+                withOptimizerState,
+                activeRowLimit,
+                skips.exportSegment(segment, withOptimizerState));
     }
 
     /** Adds or replaces a segment with an exported one, and returns its number. The caller first imports its dormant rows into the tier. */
@@ -176,6 +200,7 @@ public final class ShardTable implements AutoCloseable {
         publisher.invalidateReadView();
         changeRowsOrClose(() -> {
             image.restoreSegment(store);
+            skips.importSegment(image.number(), image.skipRecords());
             applier.releaseUnusedMemory(image.number());
         });
         activeRegion.recordChange(image.number(), image.version());
@@ -191,7 +216,7 @@ public final class ShardTable implements AutoCloseable {
     /** Hashes only the first {@code activeRowLimit} rows, which the table must {@linkplain #coversRows cover}. */
     public SegmentDigest digestSegment(int segment, int activeRowLimit) {
         checkPresent(segment);
-        return SegmentDigest.computeDigest(store, segment, activeRowLimit);
+        return SegmentDigest.computeDigest(store, skips, segment, activeRowLimit);
     }
 
     /** Returns whether the table stores the first {@code activeRowLimit} rows of each segment. Safe on any thread. */
@@ -223,6 +248,11 @@ public final class ShardTable implements AutoCloseable {
                 keys.add(format.getFeature(row), format.getId(row));
             }
         }
+    }
+
+    /** Safe on any thread. */
+    public SkipStore getSkipStore() {
+        return skips;
     }
 
     /** Safe on any thread. */
@@ -289,6 +319,7 @@ public final class ShardTable implements AutoCloseable {
             closed = true;
             publisher.invalidateReadView();
             store.clearSegments();
+            skips.clear();
             if (tier != null) {
                 tier.close();
             }
@@ -336,6 +367,7 @@ public final class ShardTable implements AutoCloseable {
         if (lowest == highest && lowest != NO_VERSION) {
             publisher.publishVersion(lowest);
         }
+        skips.getDemotions().publishChanges();
         dormantRowCount = tier == null || closed ? 0 : tier.getRowCount();
         rowCount = store.getRowCount() + dormantRowCount;
         maxVersion = highest;

@@ -69,7 +69,9 @@ class CorruptInputTest {
                 replaceChecksum(ByteString.copyFrom(new byte[] {4}).concat(rows.substring(1))),
                 optimizer,
                 "format version is 4; expected 1 to 3");
-        verifySegmentRejected(replaceChecksum(flipByte(segment, 0)), "format version is 3; expected 1");
+        verifySegmentRejected(
+                replaceChecksum(ByteString.copyFrom(new byte[] {3}).concat(segment.substring(1))),
+                "format version is 3; expected 1 to 2");
     }
 
     @Test

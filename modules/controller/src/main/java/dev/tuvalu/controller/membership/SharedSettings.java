@@ -66,8 +66,8 @@ public final class SharedSettings {
     /** The keys from which {@link dev.tuvalu.core.runtime.Timing#getHeartbeatInterval} is derived. */
     private static final Pattern HEARTBEAT_KEYS = Pattern.compile("features\\..+\\.ttl|serving\\.max_lag");
 
-    /** The keys from which a replica derives the features that have penalties for skips. */
-    private static final Pattern PENALTY_KEYS = Pattern.compile(".+\\.(responsive|embedding_variance)");
+    /** The keys from which a replica derives the features of the reaction to skips. */
+    private static final Pattern REACTION_KEYS = Pattern.compile(".+\\.responsive");
 
     private SharedSettings() {}
 
@@ -118,7 +118,7 @@ public final class SharedSettings {
 
     /**
      * Replaces the role's shared values by the cluster's, those of ingest nodes, which every role publishes in topologies and
-     * snapshots, the {@link #HEARTBEAT_KEYS} and the {@link #PENALTY_KEYS}. An action or a feature's key that the cluster lacks is removed.
+     * snapshots, the {@link #HEARTBEAT_KEYS} and the {@link #REACTION_KEYS}. An action or a feature's key that the cluster lacks is removed.
      * Any other key that it lacks comes from a later release, and keeps the node's value.
      */
     static Config applyValues(Config ownConfig, Role role, Map<String, String> clusterValues) {
@@ -126,7 +126,7 @@ public final class SharedSettings {
         Predicate<String> isUsed = key -> listRoles(key).contains(role)
                 || listRoles(key).contains(Role.INGEST)
                 || HEARTBEAT_KEYS.matcher(key).matches()
-                || PENALTY_KEYS.matcher(key).matches();
+                || REACTION_KEYS.matcher(key).matches();
         var difference = Maps.difference(
                 Maps.filterKeys(listValues(ownConfig), isUsed),
                 Maps.filterKeys(ImmutableSortedMap.copyOf(clusterValues), isUsed));

@@ -52,16 +52,14 @@ final class SharedSettingsTest {
     }
 
     @Test
-    void replicaUsesTheClustersValuesThatEnablePenalties() {
-        Config own = parseConfig(
-                "features.category.responsive = false, features.user.embedding_variance = 0, model.request.embedding_variance = 0");
-        Config shared = parseConfig("features.category.responsive = true, model.request.embedding_variance = 0.2");
+    void replicaUsesTheClustersValuesThatSelectTheFeaturesOfTheReactionToSkips() {
+        Config own = parseConfig("features.category.responsive = false, features.clip.responsive = true");
+        Config shared = parseConfig("features.category.responsive = true");
 
         Config config = SharedSettings.applyValues(own, Role.REPLICA, SharedSettings.listValues(shared));
 
         assertThat(config.getBoolean("features.category.responsive")).isTrue();
-        assertThat(config.hasPath("features.user.embedding_variance")).isFalse();
-        assertThat(config.getDouble("model.request.embedding_variance")).isPositive();
+        assertThat(config.hasPath("features.clip.responsive")).isFalse();
     }
 
     private static Config parseConfig(String overrides) {

@@ -9,6 +9,8 @@ public final class EventLabels {
     private byte[] positiveMasks = new byte[0];
     private byte[] omittedMasks = new byte[0];
     private float[] weights = new float[0];
+    private byte[] actionKinds = new byte[0];
+    private long[] appendTimes = new long[0];
     private int size;
 
     /** Adds an event of weight 1 in which no objective is omitted, and only the first can be positive. */
@@ -20,6 +22,8 @@ public final class EventLabels {
         reserveEvents(size + 1);
         positiveMasks[size] = (byte) positiveMask;
         omittedMasks[size] = (byte) omittedMask;
+        actionKinds[size] = ActionKind.NONE.getCode();
+        appendTimes[size] = 0;
         weights[size++] = weight;
     }
 
@@ -30,6 +34,8 @@ public final class EventLabels {
         System.arraycopy(source.positiveMasks, 0, positiveMasks, 0, size);
         System.arraycopy(source.omittedMasks, 0, omittedMasks, 0, size);
         System.arraycopy(source.weights, 0, weights, 0, size);
+        System.arraycopy(source.actionKinds, 0, actionKinds, 0, size);
+        System.arraycopy(source.appendTimes, 0, appendTimes, 0, size);
     }
 
     void addRange(StoredBatch batch, int fromIndex, int toIndex) {
@@ -50,6 +56,12 @@ public final class EventLabels {
                     .asFloatBuffer()
                     .get(fromIndex, weights, size, count);
         }
+        if (batch.getActionKinds().isEmpty()) {
+            Arrays.fill(actionKinds, size, size + count, ActionKind.NONE.getCode());
+        } else {
+            batch.getActionKinds().substring(fromIndex, toIndex).copyTo(actionKinds, size);
+        }
+        Arrays.fill(appendTimes, size, size + count, batch.getAppendTime());
         size += count;
     }
 
@@ -74,6 +86,19 @@ public final class EventLabels {
         return weights[event];
     }
 
+    public ActionKind getActionKind(int event) {
+        return ActionKind.fromCode(actionKinds[event]);
+    }
+
+    public void setActionKind(int event, ActionKind kind) {
+        actionKinds[event] = kind.getCode();
+    }
+
+    /** Returns the {@code append_time} of the event's batch, or 0 if the event is not from an event log. */
+    public long getAppendTime(int event) {
+        return appendTimes[event];
+    }
+
     /** Returns whether any weight differs from 1. */
     public boolean hasWeights() {
         for (int event = 0; event < size; event++) {
@@ -94,6 +119,8 @@ public final class EventLabels {
             positiveMasks = Arrays.copyOf(positiveMasks, capacity);
             omittedMasks = Arrays.copyOf(omittedMasks, capacity);
             weights = Arrays.copyOf(weights, capacity);
+            actionKinds = Arrays.copyOf(actionKinds, capacity);
+            appendTimes = Arrays.copyOf(appendTimes, capacity);
         }
     }
 }

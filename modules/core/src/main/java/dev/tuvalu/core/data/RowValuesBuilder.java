@@ -39,6 +39,14 @@ public final class RowValuesBuilder {
         source.getWeights()
                 .substring(index * weightBytes, (index + 1) * weightBytes)
                 .copyTo(weights);
+        setSkipHistory(source.getSkipHistoriesOrDefault(index, ByteString.EMPTY));
+    }
+
+    /** Attaches {@code history} to the latest row, unless it is empty. */
+    public void setSkipHistory(ByteString history) {
+        if (!history.isEmpty()) {
+            columns.putSkipHistories(getRowCount() - 1, history);
+        }
     }
 
     /** Returns the rows and empties the builder. */

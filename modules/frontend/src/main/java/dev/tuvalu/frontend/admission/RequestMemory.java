@@ -54,6 +54,9 @@ public record RequestMemory(Schema schema) {
 
     public long estimateScore(ScoreRequest request) {
         long scoreCount = (long) schema.objectives().size() * schema.countCandidates(request);
+        if (request.getIncludePredictions()) {
+            scoreCount += scoreCount + schema.countCandidates(request);
+        }
         return countIds(request) * computeReadBytes() + scoreCount * RESPONSE_WEIGHT_BYTES;
     }
 

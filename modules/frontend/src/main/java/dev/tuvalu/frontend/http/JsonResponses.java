@@ -47,22 +47,12 @@ final class JsonResponses {
         return encodeResponse(JsonResponses::writeError, code, message);
     }
 
-    static void writeScores(JsonGenerator json, ScoreRequest unusedRequest, ScoreResponse response) throws IOException {
-        json.writeArrayFieldStart("scores");
-        for (int index = 0; index < response.getScoresCount(); index++) {
-            json.writeNumber(response.getScores(index));
-        }
-        json.writeEndArray();
-        if (response.getObjectiveScoresCount() > 0) {
-            json.writeObjectFieldStart("objective_scores");
-            for (ObjectiveScores objective : response.getObjectiveScoresList()) {
-                json.writeArrayFieldStart(objective.getObjective());
-                for (int index = 0; index < objective.getScoresCount(); index++) {
-                    json.writeNumber(objective.getScores(index));
-                }
-                json.writeEndArray();
-            }
-            json.writeEndObject();
+    static void writeScores(JsonGenerator json, ScoreRequest request, ScoreResponse response) throws IOException {
+        writeFloats(json, "scores", response.getScoresList());
+        writeObjectives(json, "objective_scores", response.getObjectiveScoresList());
+        if (request.getIncludePredictions()) {
+            writeFloats(json, "predictions", response.getPredictionsList());
+            writeObjectives(json, "objective_predictions", response.getObjectivePredictionsList());
         }
         writeVersions(json, response.getVersions());
         json.writeNumberField("dense_version", response.getDenseVersion());
@@ -71,6 +61,25 @@ final class JsonResponses {
         json.writeBooleanField("stale", response.getStale());
         json.writeBooleanField("token_reflected", response.getTokenReflected());
         json.writeStringField("replica", response.getReplica());
+    }
+
+    private static void writeObjectives(JsonGenerator json, String name, List<ObjectiveScores> objectives)
+            throws IOException {
+        if (!objectives.isEmpty()) {
+            json.writeObjectFieldStart(name);
+            for (ObjectiveScores objective : objectives) {
+                writeFloats(json, objective.getObjective(), objective.getScoresList());
+            }
+            json.writeEndObject();
+        }
+    }
+
+    private static void writeFloats(JsonGenerator json, String name, List<Float> values) throws IOException {
+        json.writeArrayFieldStart(name);
+        for (float value : values) {
+            json.writeNumber(value);
+        }
+        json.writeEndArray();
     }
 
     static Encoder<RowsRequest, RowsResponse> createRowsEncoder(List<String> objectives) {

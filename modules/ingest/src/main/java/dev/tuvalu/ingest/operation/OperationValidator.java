@@ -112,6 +112,9 @@ public final class OperationValidator {
         validateSize("written_rows.optimizer_states", rows.getOptimizerStatesCount(), rowCount);
         validateSize("written_rows.event_counts", rows.getEventCountsCount(), rowCount);
         validateSize("written_rows.idle_millis", rows.getIdleMillisCount(), rowCount);
+        for (int index : rows.getSkipHistoriesMap().keySet()) {
+            validateMaximum("written_rows.skip_histories", Integer.toUnsignedLong(index) + 1, rowCount);
+        }
         for (int index = 0; index < rowCount; index++) {
             validateMaximum("written_rows.event_counts", rows.getEventCounts(index), MAX_COUNTER_VALUE);
             validateMaximum("written_rows.idle_millis", rows.getIdleMillis(index), MAX_COUNTER_VALUE);

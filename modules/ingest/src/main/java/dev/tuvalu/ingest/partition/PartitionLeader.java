@@ -66,6 +66,7 @@ public final class PartitionLeader {
     private final FingerprintCheckpointer checkpointer;
     private final DeletionCompleter deletionCompleter;
     private final EventServer eventServer;
+    private final AppendClock appendClock;
     private final Runnable onCommit;
     private final Consumer<Throwable> onFailure;
 
@@ -98,6 +99,7 @@ public final class PartitionLeader {
         this.budgets = new PartitionBudgets(context, state, uncommitted);
         this.checkpointer = new FingerprintCheckpointer(context, scope, state, recovered.checkpointOffset());
         this.deletionCompleter = new DeletionCompleter(context, scope, state, this::appendBatch);
+        this.appendClock = new AppendClock(context.clock());
         this.eventServer = eventServer;
         this.onCommit = onCommit;
         this.onFailure = onFailure;
@@ -243,7 +245,7 @@ public final class PartitionLeader {
 
     private void appendEntry() {
         List<StoredBatch> batches = takeBatches();
-        ByteString entry = EventEntryCodec.encodeEntry(batches);
+        ByteString entry = EventEntryCodec.encodeEntry(appendClock.setAppendTimes(batches, scope.getNanos()));
         appendsInFlight++;
         long startNanos = scope.getNanos();
         lastAppendNanos = startNanos;

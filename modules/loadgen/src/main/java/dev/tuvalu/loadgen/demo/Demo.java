@@ -59,7 +59,7 @@ public final class Demo {
                 BATCH_COUNT * BATCH_SIZE, population.getActiveUserCount());
         replayTraffic();
         long userId = findCookingUser();
-        List<Float> scoresBefore = scoreFeed(userId);
+        ScoreResponse before = scoreFeed(userId);
 
         String token = "";
         for (int skip = 0; skip < SKIP_COUNT; skip++) {
@@ -69,7 +69,7 @@ public final class Demo {
         List<ScoreResponse> responses = scoreFeedOnEveryReplica(userId, token);
         double delayMillis = (System.nanoTime() - acknowledgedNanos) / 1e6;
 
-        printRankings(scoresBefore, responses.getFirst().getScoresList());
+        printRankings(before, responses.getFirst());
         output.printf(
                 "%nDelay from the third skip's acknowledgement to the new ranking on all %d replicas: %.0f ms%n",
                 responses.size(), delayMillis);
@@ -90,11 +90,15 @@ public final class Demo {
         new Visibility(connection).waitForAcknowledgedEvents(BatchSender.TIMEOUT);
     }
 
-    /** Returns the first user for whom the model ranks cooking first. */
+    /** Returns the first user for whom the model ranks cooking first, and who has no demoted category. */
     private long findCookingUser() {
         return LongStream.range(0, population.getActiveUserCount())
                 .map(index -> population.getId(USER, index))
-                .filter(userId -> rankCategories(scoreFeed(userId)).getFirst() == COOKING)
+                .filter(userId -> {
+                    ScoreResponse feed = scoreFeed(userId);
+                    return rankCategories(feed).getFirst() == COOKING
+                            && feed.getScoresList().equals(feed.getPredictionsList());
+                })
                 .findFirst()
                 .orElseGet(() -> population.getId(USER, 0));
     }
@@ -109,10 +113,9 @@ public final class Demo {
         return waitForResult(BatchSender.sendUntilAcknowledged(connection, skip));
     }
 
-    private List<Float> scoreFeed(long userId) {
+    private ScoreResponse scoreFeed(long userId) {
         return waitForResult(
-                        connection.scoreCandidates(createFeedRequest(userId).build()))
-                .getScoresList();
+                connection.scoreCandidates(createFeedRequest(userId).build()));
     }
 
     private List<ScoreResponse> scoreFeedOnEveryReplica(long userId, String token) {
@@ -131,33 +134,37 @@ public final class Demo {
 
     /** The feed has one new clip of each named category. */
     private ScoreRequestBuilder createFeedRequest(long userId) {
-        var request = new ScoreRequestBuilder(FEATURES.subList(1, FEATURES.size())).addRequestId("user", userId);
+        var request = new ScoreRequestBuilder(FEATURES.subList(1, FEATURES.size()))
+                .addRequestId("user", userId)
+                .setIncludePredictions(true);
         for (int category = 0; category < CATEGORY_NAMES.size(); category++) {
             request.addCandidate(category, category, population.getId(CATEGORY, category));
         }
         return request;
     }
 
-    private void printRankings(List<Float> scoresBefore, List<Float> scoresAfter) {
-        List<Integer> rankingBefore = rankCategories(scoresBefore);
-        List<Integer> rankingAfter = rankCategories(scoresAfter);
-        output.printf("%nTuva's ranking before and after she skips three cooking clips:%n%n");
+    private void printRankings(ScoreResponse before, ScoreResponse after) {
+        List<Integer> rankingBefore = rankCategories(before);
+        List<Integer> rankingAfter = rankCategories(after);
+        output.printf("%nTuva's ranking before and after she skips three cooking clips, with the predictions:%n%n");
         output.printf("  %-4s  %-19s  %s%n", "rank", "before", "after");
         for (int rank = 0; rank < CATEGORY_NAMES.size(); rank++) {
             output.printf(
                     "  %-4d  %-19s  %s%n",
                     rank + 1,
-                    formatCategory(rankingBefore.get(rank), scoresBefore),
-                    formatCategory(rankingAfter.get(rank), scoresAfter));
+                    formatCategory(rankingBefore.get(rank), before),
+                    formatCategory(rankingAfter.get(rank), after));
         }
     }
 
-    private static String formatCategory(int category, List<Float> scores) {
+    private static String formatCategory(int category, ScoreResponse feed) {
         return "%-8s %.3f%s"
-                .formatted(CATEGORY_NAMES.get(category), scores.get(category), category == COOKING ? " <-" : "");
+                .formatted(
+                        CATEGORY_NAMES.get(category), feed.getPredictions(category), category == COOKING ? " <-" : "");
     }
 
-    private static List<Integer> rankCategories(List<Float> scores) {
+    private static List<Integer> rankCategories(ScoreResponse feed) {
+        List<Float> scores = feed.getScoresList();
         return IntStream.range(0, scores.size())
                 .boxed()
                 .sorted(Comparator.comparing(scores::get, Comparator.reverseOrder()))

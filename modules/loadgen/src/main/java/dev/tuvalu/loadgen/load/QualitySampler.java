@@ -67,13 +67,16 @@ final class QualitySampler {
         long[] ids = event.ids();
         long[][] columns = Arrays.stream(ids).mapToObj(id -> new long[] {id}).toArray(long[][]::new);
         pendingCalls.trackCall(
-                context.connection().scoreCandidates(WorkloadRequests.createScoreRequest(columns)),
+                context.connection()
+                        .scoreCandidates(WorkloadRequests.createScoreRequest(columns).toBuilder()
+                                .setIncludePredictions(true)
+                                .build()),
                 (response, error) -> {
                     if (error == null
                             && scoredEvents.offer(event)
                             && context.interval().contains(dueNanos)) {
                         predictions.addPrediction(
-                                response.getScores(0),
+                                response.getPredictions(0),
                                 PreferenceModel.computeProbability(ids[USER], ids[CLIP], ids[AUTHOR], ids[CATEGORY]),
                                 event.positive());
                     }

@@ -8,6 +8,8 @@ import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.row.RowQuantizer;
+import dev.tuvalu.model.skip.SkipFeatures;
+import dev.tuvalu.model.skip.SkipReaction;
 import dev.tuvalu.table.TableSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +27,7 @@ final class DelayedTrainer implements AutoCloseable {
     private final LocalModel model;
     private final TrainingBatch batch;
     private final RowQuantizer quantizer;
+    private final SkipFeatures skipFeatures;
     /** A ring that holds the open step and the {@code delaySteps} uncommitted steps before it. */
     private final PendingStep[] steps;
 
@@ -36,6 +39,7 @@ final class DelayedTrainer implements AutoCloseable {
         model = new LocalModel(schema, settings, TableSettings.fromConfig(config));
         batch = new TrainingBatch(schema, settings);
         quantizer = new RowQuantizer(schema);
+        skipFeatures = new SkipFeatures(schema, settings);
         steps = new PendingStep[delaySteps + 1];
         Arrays.setAll(steps, step -> new PendingStep(ArrayListMultimap.create(), new ArrayList<>()));
     }
@@ -54,6 +58,24 @@ final class DelayedTrainer implements AutoCloseable {
             }
         }
         steps[openStep].denseGradients().add(batch.encodeDenseGradient());
+    }
+
+    /** Returns the scores that a replica would give the events of the current batch. Call it from the batch's recorder. */
+    float[][] computeScores(float[][] probabilities) {
+        float[][] scores = Arrays.stream(probabilities).map(float[]::clone).toArray(float[][]::new);
+        for (int event = 0; event < batch.getEventCount(); event++) {
+            int user = skipFeatures.findUser(batch.getRowIndexes(), event);
+            if (user >= 0) {
+                new SkipReaction(
+                                skipFeatures,
+                                batch.getKeys(),
+                                batch.getRowIndexes(),
+                                user,
+                                model.readDemotions(batch.getKeys(), user))
+                        .demoteCandidate(scores, event);
+            }
+        }
+        return scores;
     }
 
     /** Opens the step that is {@code stepCount} later, and commits the steps whose delay has passed by then. */

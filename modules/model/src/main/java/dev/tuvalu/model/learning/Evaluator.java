@@ -50,6 +50,11 @@ public final class Evaluator implements AutoCloseable {
         this.recorder = recorder;
     }
 
+    /** Adds the reaction to skips to the {@code probabilities} that the recorder is receiving. */
+    public float[][] computeScores(float[][] probabilities) {
+        return trainer.computeScores(probabilities);
+    }
+
     /**
      * Returns the batch to which the caller then adds exactly one event.
      *

@@ -8,12 +8,14 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.row.RowGradients;
 import dev.tuvalu.model.row.RowOptimizer;
+import dev.tuvalu.table.skip.SwipeList;
 
 /** The shard owner's side of training: sums the pushes of one step per row, and runs the optimizer once per row. */
 public final class GradientAccumulator implements RowUpdates {
 
     private final GradientCodec codec;
     private final KeyIndex keyIndex = new KeyIndex();
+    private final SwipeList swipes = new SwipeList();
     private final int dimension;
     private final RowGradients sums;
     private final RowOptimizer optimizer;
@@ -35,14 +37,20 @@ public final class GradientAccumulator implements RowUpdates {
      * @throws IllegalArgumentException when its encoding or size is wrong; nothing has changed then
      */
     public void addGradients(ByteString encoded) {
-        codec.addRows(encoded, keyIndex, sums, optimizer);
+        codec.addRows(encoded, keyIndex, sums, swipes, optimizer);
     }
 
     public int getRowCount() {
         return getKeys().getSize();
     }
 
+    /** Returns the swipes of the pushes, in their order of arrival. */
+    public SwipeList getSwipes() {
+        return swipes;
+    }
+
     public void clear() {
+        swipes.clear();
         keyIndex.clear();
         sums.clear();
     }

@@ -6,24 +6,27 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.model.row.RowGradients;
 import dev.tuvalu.model.row.RowOptimizer;
+import dev.tuvalu.table.skip.SwipeList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
  * The row gradients that a worker pushes to one shard. No rows are encoded as zero bytes.
  *
- * <p>Format, little-endian: a uint8 encoding (1, or 2 for the weighted one) and
+ * <p>Format, little-endian: a uint8 encoding (1, or 2 for the weighted one), the int32 number of pairs of a {@link SwipeList} and
  * the uint8 size of an event count (1 or 3 bytes); for each row its uint8 feature, unsigned event count, int64 ID and the
- * values that {@link RowGradients} encodes; then the network's uint8 embedding seed of each feature.
+ * values that {@link RowGradients} encodes; the swipes; then the network's uint8 embedding seed of each feature.
  */
 final class GradientCodec {
     static final int MAX_EVENT_COUNT = (1 << 24) - 1;
 
     private static final byte PLAIN_ENCODING = 1;
     private static final byte WEIGHTED_ENCODING = 2;
-    private static final int COUNT_BYTES_OFFSET = 1;
-    private static final int HEADER_BYTES = 2;
+    private static final int PAIR_COUNT_OFFSET = 1;
+    private static final int COUNT_BYTES_OFFSET = 5;
+    private static final int HEADER_BYTES = 6;
     private static final int KEY_BYTES = 1 + Long.BYTES;
     private static final VarHandle INT32_LE =
             MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -43,6 +46,7 @@ final class GradientCodec {
             KeyBatch keys,
             RowBatch pulledRows,
             RowGradients gradients,
+            SwipeList swipes,
             ByteString embeddingSeeds,
             boolean weighted,
             int fromRow,
@@ -56,9 +60,12 @@ final class GradientCodec {
         }
         int countBytes = maxEventCount <= 0xFF ? 1 : 3;
         int rowBytes = KEY_BYTES + countBytes + gradients.getEncodedBytes(weighted);
-        int seedOffset = HEADER_BYTES + (toRow - fromRow) * rowBytes;
+        int swipeOffset = HEADER_BYTES + (toRow - fromRow) * rowBytes;
+        int seedOffset = swipeOffset + swipes.getPairCount() * SwipeList.PAIR_BYTES;
         var bytes = new byte[seedOffset + embeddingSeeds.size()];
         embeddingSeeds.copyTo(bytes, seedOffset);
+        INT32_LE.set(bytes, PAIR_COUNT_OFFSET, swipes.getPairCount());
+        swipes.encodeTo(ByteBuffer.wrap(bytes).position(swipeOffset));
         bytes[0] = weighted ? WEIGHTED_ENCODING : PLAIN_ENCODING;
         bytes[COUNT_BYTES_OFFSET] = (byte) countBytes;
         for (int row = fromRow, offset = HEADER_BYTES; row < toRow; row++, offset += rowBytes) {
@@ -71,7 +78,7 @@ final class GradientCodec {
     }
 
     /** Adds encoded rows to their keys' sums. A wrong encoding or size throws before anything changes. */
-    void addRows(ByteString encoded, KeyIndex index, RowGradients sums, RowOptimizer optimizer) {
+    void addRows(ByteString encoded, KeyIndex index, RowGradients sums, SwipeList swipes, RowOptimizer optimizer) {
         int size = encoded.size();
         if (size == 0) {
             return;
@@ -89,12 +96,13 @@ final class GradientCodec {
         }
         encoded.copyTo(buffer, 0);
         int seedOffset = size - featureCount;
-        int totalRowBytes = seedOffset - HEADER_BYTES;
+        int pairCount = size < HEADER_BYTES ? 0 : (int) INT32_LE.get(buffer, PAIR_COUNT_OFFSET);
+        long totalRowBytes = seedOffset - Integer.toUnsignedLong(pairCount) * SwipeList.PAIR_BYTES - HEADER_BYTES;
         if (totalRowBytes < 0 || totalRowBytes % rowBytes != 0) {
             throw new IllegalArgumentException("The row gradients have %d bytes of rows; expected a multiple of %d"
                     .formatted(totalRowBytes, rowBytes));
         }
-        int rowCount = totalRowBytes / rowBytes;
+        int rowCount = (int) (totalRowBytes / rowBytes);
         findRows(rowCount, rowBytes, countBytes, index);
         sums.growTo(index.getKeys().getSize());
         for (int entry = 0; entry < rowCount; entry++) {
@@ -102,6 +110,7 @@ final class GradientCodec {
             int eventCount = ((int) INT32_LE.get(buffer, offset) >>> Byte.SIZE) & countMask;
             sums.addEncodedValues(rows[entry], weighted, eventCount, buffer, offset + KEY_BYTES + countBytes);
         }
+        swipes.addEncoded(ByteBuffer.wrap(buffer, 0, seedOffset).position(HEADER_BYTES + rowCount * rowBytes));
         optimizer.setEmbeddingSeeds(ByteString.copyFrom(buffer, seedOffset, featureCount));
     }
 

@@ -1,10 +1,13 @@
 package dev.tuvalu.model.learning;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.SkipChanges;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.model.dense.DenseOptimizer;
@@ -13,6 +16,8 @@ import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.table.memory.TableMemory;
+import dev.tuvalu.table.skip.SkipEncoder;
+import dev.tuvalu.table.skip.SkipRetention;
 import dev.tuvalu.table.step.EncodedStep;
 import dev.tuvalu.table.step.StepEncoder;
 import java.time.Duration;
@@ -32,6 +37,7 @@ public final class LocalModel implements AutoCloseable {
     private final ShardTable[] tables;
     private final StepEncoder[] encoders;
     private final GradientAccumulator accumulator;
+    private final SkipEncoder skipEncoder;
     private final DenseOptimizer denseOptimizer;
     private final RowReader reader = new RowReader();
     private final long[] versions;
@@ -52,6 +58,7 @@ public final class LocalModel implements AutoCloseable {
         Arrays.setAll(encoders, _ -> new StepEncoder(withoutExpiry(schema), tableSettings));
         versions = new long[shardCount];
         accumulator = new GradientAccumulator(schema, settings);
+        skipEncoder = new SkipEncoder(settings.skipRule());
         denseOptimizer = new DenseOptimizer(schema, settings);
         network = DenseNetwork.createInitial(schema, settings);
     }
@@ -66,6 +73,15 @@ public final class LocalModel implements AutoCloseable {
 
     void readRows(KeyBatch keys, RowBatch rows) {
         reader.readRows(tables, keys, rows, versions, false);
+    }
+
+    /** Returns the demotions of the user at {@code index} of {@code keys}. */
+    long[] readDemotions(KeyBatch keys, int index) {
+        ShardTable table = tables[keys.getShard(index, tables.length)];
+        return requireNonNull(table.getSkipStore()
+                .getDemotions()
+                .startRead()
+                .findDemotions(keys.getHash(index), table.getMinVersion()));
     }
 
     /** Reads only the keys of {@code shard}, as a node does that holds no other shard. */
@@ -83,7 +99,9 @@ public final class LocalModel implements AutoCloseable {
         rowGradients.forEach(accumulator::addGradients);
         ShardTable table = tables[shard];
         EncodedStep step = encoders[shard].encodeStep(table, accumulator, clockMillis, roundingRandom);
-        table.applyStep(table.getMinVersion() + 1, clockMillis, step.rows(), step.optimizer());
+        SkipChanges skips =
+                skipEncoder.encodeSwipes(table.getSkipStore(), accumulator.getSwipes(), 0, SkipRetention.UNLIMITED);
+        table.applyStep(table.getMinVersion() + 1, clockMillis, step.rows(), step.optimizer(), step.dormant(), skips);
     }
 
     public void commitDenseStep(List<ByteString> denseGradients) {

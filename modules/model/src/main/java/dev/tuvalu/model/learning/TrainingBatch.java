@@ -17,6 +17,7 @@ import dev.tuvalu.model.dense.InputGradients;
 import dev.tuvalu.model.row.RowGradients;
 import dev.tuvalu.model.row.RowIndexes;
 import dev.tuvalu.model.row.RowOptimizer;
+import dev.tuvalu.model.skip.SwipeCollector;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -52,6 +53,7 @@ public final class TrainingBatch {
     private final BatchKeys batchKeys;
     private final KeyBatch keys;
     private final RowIndexes rowIndexes;
+    private final SwipeCollector swipeCollector;
     private final EventLabels labels = new EventLabels();
 
     /** By objective and event. */
@@ -76,6 +78,7 @@ public final class TrainingBatch {
         batchKeys = new BatchKeys(schema);
         keys = batchKeys.getKeys();
         rowIndexes = batchKeys.getRowIndexes();
+        swipeCollector = new SwipeCollector(schema, settings);
         probabilities = new float[schema.getObjectiveCount()][0];
     }
 
@@ -91,6 +94,7 @@ public final class TrainingBatch {
         }
         labels.copyFrom(events.getEventLabels());
         batchKeys.collectKeys(events);
+        swipeCollector.collectSwipes(keys, rowIndexes, labels);
         rows.reserveRows(keys.getSize());
     }
 
@@ -161,7 +165,14 @@ public final class TrainingBatch {
     /** Returns the input of {@link GradientAccumulator#addGradients}; it is empty when the shard has no keys. */
     public ByteString encodeGradients(int shard) {
         return GradientCodec.encodeRows(
-                keys, rows, rowGradients, embeddingSeeds, isWeighted, getShardStart(shard), getShardStart(shard + 1));
+                keys,
+                rows,
+                rowGradients,
+                swipeCollector.getSwipes(shard),
+                embeddingSeeds,
+                isWeighted,
+                getShardStart(shard),
+                getShardStart(shard + 1));
     }
 
     /** Returns an input of {@link dev.tuvalu.model.dense.DenseOptimizer}; it is empty when the batch has no events. */

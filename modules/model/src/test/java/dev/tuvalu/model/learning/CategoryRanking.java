@@ -11,7 +11,7 @@ final class CategoryRanking {
     private final double[] logits;
 
     CategoryRanking(TestTrainer trainer, long user, long[] categories) {
-        this(categories, category -> trainer.scoreEvent(user, ABSENT_ID, ABSENT_ID, category));
+        this(categories, category -> trainer.rankEvent(user, ABSENT_ID, ABSENT_ID, category));
     }
 
     CategoryRanking(long[] categories, LongToDoubleFunction scorer) {

@@ -111,7 +111,7 @@ final class SkipTrials {
     private CategoryRanking rankCategories(TestTrainer trainer, long user) {
         return new CategoryRanking(
                 categories,
-                category -> trainer.scoreEvent(
+                category -> trainer.rankEvent(
                         listIds(user, CategoryRanking.ABSENT_ID, CategoryRanking.ABSENT_ID, category, 0)));
     }
 

@@ -9,6 +9,8 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.Scorer;
 import dev.tuvalu.model.row.RowIndexes;
+import dev.tuvalu.model.skip.SkipFeatures;
+import dev.tuvalu.model.skip.SkipReaction;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ final class TestTrainer implements AutoCloseable {
     private final DelayedTrainer trainer;
     private final Schema schema;
     private final Scorer scorer;
+    private final SkipFeatures skipFeatures;
     private final EventBatch events;
     private QualityMonitor monitor;
 
@@ -34,6 +37,7 @@ final class TestTrainer implements AutoCloseable {
         schema = Schema.fromConfig(config);
         trainer = new DelayedTrainer(schema, config, delaySteps);
         scorer = new Scorer(schema, ModelSettings.fromConfig(config));
+        skipFeatures = new SkipFeatures(schema, ModelSettings.fromConfig(config));
         events = new EventBatch(schema);
         monitor = new QualityMonitor(schema.getObjectiveCount());
     }
@@ -68,13 +72,30 @@ final class TestTrainer implements AutoCloseable {
         return quality;
     }
 
-    /** Returns the first objective's score for one ID per feature. */
+    /** Returns the first objective's prediction for one ID per feature. */
     float scoreEvent(long... ids) {
-        return scoreEvent(Arrays.stream(ids).mapToObj(id -> new long[] {id}).toArray(long[][]::new));
+        return scoreEvent(convertIds(ids));
     }
 
-    /** Returns the first objective's score for the IDs of each feature. */
+    /** Returns the first objective's prediction for the IDs of each feature. */
     float scoreEvent(long[][] ids) {
+        return computeValue(ids, false);
+    }
+
+    /** The same with the reaction to skips. */
+    float rankEvent(long... ids) {
+        return rankEvent(convertIds(ids));
+    }
+
+    float rankEvent(long[][] ids) {
+        return computeValue(ids, true);
+    }
+
+    private static long[][] convertIds(long[] ids) {
+        return Arrays.stream(ids).mapToObj(id -> new long[] {id}).toArray(long[][]::new);
+    }
+
+    private float computeValue(long[][] ids, boolean withReaction) {
         var keys = new KeyBatch();
         var rowIndexes = new RowIndexes(ids.length, ids.length);
         for (int feature = 0; feature < ids.length; feature++) {
@@ -87,7 +108,18 @@ final class TestTrainer implements AutoCloseable {
         var rows = new RowBatch(schema);
         rows.reserveRows(keys.getSize());
         trainer.getModel().readRows(keys, rows);
-        return scorer.scoreCandidates(trainer.getModel().getNetwork(), keys, rows, rowIndexes, 1)[0][0];
+        float[][] values = scorer.scoreCandidates(trainer.getModel().getNetwork(), keys, rows, rowIndexes, 1);
+        int user = skipFeatures.findUser(rowIndexes, 0);
+        if (withReaction && user >= 0) {
+            new SkipReaction(
+                            skipFeatures,
+                            keys,
+                            rowIndexes,
+                            user,
+                            trainer.getModel().readDemotions(keys, user))
+                    .demoteCandidates(rows, values, 1);
+        }
+        return values[0][0];
     }
 
     @Override

@@ -100,7 +100,7 @@ final class TrainerWorkload implements AutoCloseable {
             model.commitDenseStep(drawPushes(batch.encodeDenseGradient()));
         }
 
-        /** Skewed IDs give new, resident and repeated rows, and repeated events give runs of skips. */
+        /** Skewed IDs give new, resident and repeated rows, and repeated events give demotions. */
         private void drawEvents(int eventCount) {
             events.clear();
             var ids = new long[schema.getFeatureCount()];

@@ -11,6 +11,7 @@ import dev.tuvalu.table.RowReader;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.dormant.DormantRead;
 import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.skip.DemotionStore;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
@@ -144,12 +145,25 @@ public final class LocalRowReader {
     }
 
     private @Nullable DiskReads readTables(RowRead read, Scratch scratch) {
+        int userShard = read.findUserShard();
+        ShardTable userTable = userShard < 0 ? null : scratch.tables[userShard];
+        DemotionStore.Read demotionRead = userTable == null
+                ? null
+                : userTable.getSkipStore().getDemotions().startRead();
         scratch.reader.readRows(
                 scratch.tables,
                 read.getKeys(),
                 read.getRows(),
                 scratch.versions,
                 read.getOptions().withEventCounts());
+        if (demotionRead != null && scratch.versions[userShard] >= 0) {
+            long[] demotions = demotionRead.findDemotions(read.getUserHash(), scratch.versions[userShard]);
+            if (demotions == null) {
+                scratch.versions[userShard] = ShardTable.NO_VERSION;
+            } else {
+                read.setDemotions(demotions);
+            }
+        }
         DiskReads diskReads = findDiskRows(read, scratch);
         boolean hasDormantRows = false;
         for (int shard = 0; shard < scratch.tables.length; shard++) {

@@ -1,5 +1,6 @@
 package dev.tuvalu.shard.read;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.Token;
@@ -50,6 +51,9 @@ final class ReadRowsCodec {
         for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
             request.addShards(shard).addMinVersions(read.getMinVersion(shard));
         }
+        if (read.findUserShard() >= 0 && shards.get(read.findUserShard())) {
+            request.setUserHash(read.getUserHash());
+        }
         return request.build();
     }
 
@@ -67,6 +71,9 @@ final class ReadRowsCodec {
                 request.getWithEventCounts(),
                 request.getQuantized());
         read.begin(options, request.getShards(request.getShardsCount() - 1) == denseShard, nowNanos);
+        if (request.hasUserHash()) {
+            read.requestDemotions(request.getUserHash());
+        }
         for (int index = 0; index < request.getShardsCount(); index++) {
             read.setMinVersion(request.getShards(index), request.getMinVersions(index));
         }
@@ -102,7 +109,8 @@ final class ReadRowsCodec {
         for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
             response.addVersions(pending.get(shard) ? NOT_SUPPLIED : read.getVersion(shard));
         }
-        return response.setPresence(UnsafeByteOperations.unsafeWrap(presence))
+        return response.addAllDemotions(Longs.asList(read.getDemotions()))
+                .setPresence(UnsafeByteOperations.unsafeWrap(presence))
                 .setWeights(UnsafeByteOperations.unsafeWrap(weightBytes, 0, presentCount * rowBytes))
                 .setDenseNetwork(
                         shards.get(denseShard) && !pending.get(denseShard)
@@ -151,6 +159,9 @@ final class ReadRowsCodec {
             long version = response.getVersions(position++);
             if (!pending.get(shard) || version == NOT_SUPPLIED) {
                 continue;
+            }
+            if (shard == read.findUserShard()) {
+                read.setDemotions(Longs.toArray(response.getDemotionsList()));
             }
             read.resolveShard(shard, version, response.getAgeNanos(), response.getTokenReflected());
         }

@@ -9,9 +9,11 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.model.row.RowQuantizer;
+import dev.tuvalu.table.skip.DemotionStore;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,8 @@ public final class RowRead {
     private final BitSet dormantKeys = new BitSet();
     private int[] keyShards = new int[0];
     private ReadOptions options = ReadOptions.DEFAULT;
+    private OptionalLong userHash = OptionalLong.empty();
+    private long[] demotions = DemotionStore.NO_DEMOTIONS;
     private long startNanos;
     private long ageNanos;
     private boolean tokenReflected;
@@ -87,10 +91,22 @@ public final class RowRead {
         pendingShards.clear();
         pendingShards.or(selectedShards);
         options = newOptions;
+        userHash = OptionalLong.empty();
+        demotions = DemotionStore.NO_DEMOTIONS;
         startNanos = nowNanos;
         ageNanos = 0;
         tokenReflected = true;
         network = null;
+    }
+
+    /** Makes a read that has begun also read the demotions of the user whose key, one of this read's, has {@code hash}. */
+    public void requestDemotions(long hash) {
+        userHash = OptionalLong.of(hash);
+    }
+
+    /** Returns the requested demotions, at the version of the user's shard. */
+    public long[] getDemotions() {
+        return demotions;
     }
 
     public KeyBatch getKeys() {
@@ -149,6 +165,19 @@ public final class RowRead {
             network = DenseNetwork.decode(schema, settings, encodedNetwork);
         }
         return network;
+    }
+
+    long getUserHash() {
+        return userHash.orElseThrow();
+    }
+
+    /** Returns -1 unless demotions are requested. */
+    int findUserShard() {
+        return userHash.isEmpty() ? -1 : KeyBatch.selectShard(userHash.getAsLong(), shardCount);
+    }
+
+    void setDemotions(long[] demotions) {
+        this.demotions = demotions;
     }
 
     RowQuantizer getQuantizer() {

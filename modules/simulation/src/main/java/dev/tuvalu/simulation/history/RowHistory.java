@@ -1,5 +1,7 @@
 package dev.tuvalu.simulation.history;
 
+import static com.google.common.base.Verify.verify;
+
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Shorts;
@@ -8,6 +10,7 @@ import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.DormantChanges;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.simulation.history.CommittedStep.RowChange;
 import dev.tuvalu.table.RowReader;
@@ -30,6 +33,7 @@ final class RowHistory {
     private final int shard;
     private final ShardTable table;
     private final DormantHistory dormant;
+    private final DemotionHistory demotions = new DemotionHistory();
     private final RowReader reader = new RowReader();
     private final Map<RowKey, NavigableMap<Long, RowValue>> valuesByKey = new HashMap<>();
     private final Set<RowKey> presentKeys = new LinkedHashSet<>();
@@ -47,6 +51,10 @@ final class RowHistory {
         return entry == null ? RowValue.ABSENT : entry.getValue();
     }
 
+    long[] getDemotions(long userHash, long version) {
+        return demotions.getDemotions(userHash, version);
+    }
+
     Map<RowKey, RowValue> getRows(KeyRange range, long version) {
         return Maps.toMap(
                 Sets.filter(
@@ -57,12 +65,22 @@ final class RowHistory {
 
     /** Applies a step whose watermarks newly cover {@code batches}. */
     List<RowChange> applyStep(Step step, List<CommittedBatch> batches) {
-        table.applyStep(step.getVersion(), step.getClockMillis(), step.getRows(), step.getOptimizer());
+        table.applyStep(
+                step.getVersion(),
+                step.getClockMillis(),
+                step.getRows(),
+                step.getOptimizer(),
+                DormantChanges.getDefaultInstance(),
+                step.getSkips());
+        demotions.addStep(step);
         dormant.applyChanges(step.getDormant());
         Map<RowKey, Integer> eventCounts = countEvents(batches);
         var changes = new ArrayList<RowChange>();
         Map<RowKey, RowValue> assignedValues = collectAssignedValues(batches);
         assignedValues.keySet().forEach(dormant::clearPromotion);
+        Maps.filterValues(assignedValues, value -> !value.isPresent())
+                .keySet()
+                .forEach(key -> verifyNoSkipRecords(key, step.getVersion()));
         readRows(List.copyOf(Sets.union(eventCounts.keySet(), assignedValues.keySet())))
                 .forEach((key, value) ->
                         changes.add(changeRow(key, value, eventCounts.getOrDefault(key, 0), assignedValues.get(key))));
@@ -71,6 +89,15 @@ final class RowHistory {
                     .forEach((key, value) -> changes.add(changeRow(key, value, 0, null)));
         }
         return changes;
+    }
+
+    private void verifyNoSkipRecords(RowKey key, long version) {
+        long hash = KeyBatch.hashKey(key.feature(), key.id());
+        verify(
+                table.getSkipStore().encodeHistory(hash).isEmpty() && getDemotions(hash, version).length == 0,
+                "A deleted row has skip records: key=%s, version=%s",
+                key,
+                version);
     }
 
     private RowChange changeRow(RowKey key, RowValue value, int coveredEventCount, @Nullable RowValue assignedValue) {

@@ -55,6 +55,11 @@ public final class ShardHistory {
         return requireNonNull(rows).getRows(range, version);
     }
 
+    /** Returns the demotions of the user whose key, in a sparse shard, has {@code userHash}. */
+    public long[] getDemotions(long userHash, long version) {
+        return requireNonNull(rows).getDemotions(userHash, version);
+    }
+
     RowValue getRow(RowKey key, long version) {
         return requireNonNull(rows).getRow(key, version);
     }

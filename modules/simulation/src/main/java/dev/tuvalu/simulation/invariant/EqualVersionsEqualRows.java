@@ -2,12 +2,14 @@ package dev.tuvalu.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Floats;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.ObjectiveScores;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -19,6 +21,8 @@ import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.Scorer;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.model.row.RowIndexes;
+import dev.tuvalu.model.skip.SkipFeatures;
+import dev.tuvalu.model.skip.SkipReaction;
 import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.simulation.history.RowValue;
@@ -26,7 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Every row and score equals that of the reference copy at the reported versions. So all copies agree, expired rows
+ * Every row, prediction and score equals that of the reference copy at the reported versions. So all copies agree, expired rows
  * included, and no response mixes two steps of a shard.
  */
 final class EqualVersionsEqualRows implements Invariant {
@@ -89,26 +93,52 @@ final class EqualVersionsEqualRows implements Invariant {
         ByteString network = history.getEncodedNetwork(response.getDenseVersion());
         int candidateCount = schema.countCandidates(request);
         Arrays.setAll(rowIndexes.getIndexes(), index -> index);
-        float[][] scores = scorer.scoreCandidates(
+        float[][] values = scorer.scoreCandidates(
                 DenseNetwork.decode(schema, modelSettings, network), keys, rows, rowIndexes, candidateCount);
-        verify(
-                response.getObjectiveScoresCount() == schema.objectives().size(),
-                "Missing objective_scores: read=%s",
-                read);
-        for (int objective = 0; objective < schema.objectives().size(); objective++) {
-            verify(
-                    response.getObjectiveScores(objective)
-                            .getScoresList()
-                            .equals(Floats.asList(scores[objective]).subList(0, candidateCount)),
-                    "Wrong scores of objective=%s: read=%s",
-                    objective,
+        if (request.getIncludePredictions()) {
+            verifyValues(
+                    "predictions",
+                    response.getPredictionsList(),
+                    response.getObjectivePredictionsList(),
+                    values,
+                    candidateCount,
                     read);
         }
-        List<Float> expected = Floats.asList(scores[0]).subList(0, candidateCount);
+        var features = new SkipFeatures(schema, modelSettings);
+        int user = features.findUser(rowIndexes, 0);
+        if (user >= 0) {
+            int shard = keys.getShard(user, schema.shardCount());
+            long[] demotions = history.getShard(shard).getDemotions(keys.getHash(user), read.getVersion(shard));
+            new SkipReaction(features, keys, rowIndexes, user, demotions)
+                    .demoteCandidates(rows, values, candidateCount);
+        }
+        verifyValues(
+                "scores", response.getScoresList(), response.getObjectiveScoresList(), values, candidateCount, read);
+    }
+
+    private void verifyValues(
+            String name,
+            List<Float> firstValues,
+            List<ObjectiveScores> objectives,
+            float[][] expectedValues,
+            int candidateCount,
+            ObservedRead read) {
+        List<List<Float>> expected = Arrays.stream(expectedValues)
+                .map(values -> Floats.asList(values).subList(0, candidateCount))
+                .toList();
         verify(
-                response.getScoresList().equals(expected),
-                "Wrong scores=%s: expected=%s, read=%s",
-                response.getScoresList(),
+                firstValues.equals(expected.getFirst()),
+                "Wrong %s=%s: expected=%s, read=%s",
+                name,
+                firstValues,
+                expected.getFirst(),
+                read);
+        verify(
+                Lists.transform(objectives, ObjectiveScores::getScoresList)
+                        .equals(expected.subList(0, schema.objectives().size())),
+                "Wrong objective_%s=%s: expected=%s, read=%s",
+                name,
+                objectives,
                 expected,
                 read);
     }

@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
 public enum FrameFormat {
     ROW_COLUMN("step row column", 3),
     OPTIMIZER_COLUMN("step optimizer column", 2),
-    SEGMENT("table segment", 1);
+    SEGMENT("table segment", 2);
 
     static final int OVERHEAD_BYTES = Byte.BYTES + Integer.BYTES;
 

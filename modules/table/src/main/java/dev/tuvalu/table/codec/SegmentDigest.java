@@ -5,20 +5,21 @@ import dev.tuvalu.table.memory.NativeMemory;
 import dev.tuvalu.table.memory.RowFormat;
 import dev.tuvalu.table.memory.RowStore;
 import dev.tuvalu.table.memory.Segment;
+import dev.tuvalu.table.skip.SkipStore;
 
 /**
- * A summary of one segment's memory. At equal versions {@code rowDigest} and {@code rowCount} are equal on all copies,
+ * A summary of one segment's memory, with its skip records. At equal versions {@code rowDigest} and {@code rowCount} are equal on all copies,
  * and {@code optimizerDigest} is equal on all trainers; it is 0 without optimizer state. Digests are sums over rows, so
  * adding those of all segments gives a digest of the shard.
  */
 public record SegmentDigest(long rowDigest, long optimizerDigest, int rowCount) {
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    public static SegmentDigest computeDigest(RowStore store, int number, int activeRowLimit) {
+    public static SegmentDigest computeDigest(RowStore store, SkipStore skips, int number, int activeRowLimit) {
         RowFormat format = store.getFormat();
         Segment segment = store.getSegment(number);
-        long rowDigest = 0;
-        long optimizerDigest = 0;
+        long rowDigest = skips.digestDemotions(number);
+        long optimizerDigest = skips.digestHistories(number);
         int rowCount = 0;
         for (int rowIndex = 0; rowIndex < Math.min(segment.getRowIndexLimit(), activeRowLimit); rowIndex++) {
             long row = segment.getRowAddress(rowIndex);

@@ -5,6 +5,8 @@ import static dev.tuvalu.table.memory.NativeMemory.ADDRESS_SPACE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tuvalu.core.proto.SkipChanges;
+import dev.tuvalu.core.storage.StoredMessages;
 import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.memory.RowFormat;
 import dev.tuvalu.table.memory.RowStore;
@@ -24,19 +26,27 @@ import java.nio.ByteBuffer;
  * int8   1 if the rows have optimizer state, otherwise 0
  * int32  the number of rows, free ones included
  * the rows in the order of their row indexes, as specified by {@link RowFormat}
+ * from format version 2, up to the end: the skip records, as a SkipChanges message
  * </pre>
  */
-public record SegmentImage(long version, int number, int rowIndexLimit, RowFormat format, MemorySegment rows) {
+public record SegmentImage(
+        long version, int number, int rowIndexLimit, RowFormat format, MemorySegment rows, SkipChanges skipRecords) {
     private static final int HEADER_BYTES = Long.BYTES + 3 * Short.BYTES + 2 * Byte.BYTES + Integer.BYTES;
 
     public static ByteString encodeSegment(
-            RowStore store, int number, long version, boolean withOptimizerState, int activeRowLimit) {
+            RowStore store,
+            int number,
+            long version,
+            boolean withOptimizerState,
+            int activeRowLimit,
+            SkipChanges skipRecords) {
         TableLayout layout = store.getLayout();
         Segment segment = store.getSegment(number);
         int limit = Math.min(segment.getRowIndexLimit(), activeRowLimit);
         int rowBytes =
                 RowFormat.createFormat(layout.dimension(), withOptimizerState).rowBytes();
-        ByteBuffer frame = SEGMENT.startFrame(Math.toIntExact(HEADER_BYTES + (long) limit * rowBytes))
+        ByteBuffer frame = SEGMENT.startFrame(
+                        Math.toIntExact(HEADER_BYTES + (long) limit * rowBytes + skipRecords.getSerializedSize()))
                 .putLong(version)
                 .putShort((short) number)
                 .putShort((short) layout.segmentCount())
@@ -54,7 +64,8 @@ public record SegmentImage(long version, int number, int rowIndexLimit, RowForma
                     rowBytes,
                     Math.min(rowsPerPage, limit - rowIndex));
         }
-        FrameFormat.finishFrame(frame.position(frame.position() + limit * rowBytes));
+        FrameFormat.finishFrame(
+                frame.position(frame.position() + limit * rowBytes).put(skipRecords.toByteArray()));
         return UnsafeByteOperations.unsafeWrap(frame);
     }
 
@@ -77,13 +88,17 @@ public record SegmentImage(long version, int number, int rowIndexLimit, RowForma
             throw SEGMENT.createFailure("segment %d has no optimizer state, which a trainer requires", number);
         }
         int limit = input.getInt();
-        SEGMENT.checkField("size of rows in bytes", input.remaining(), (long) limit * format.rowBytes());
+        SEGMENT.checkRange("row count", limit, input.remaining() / format.rowBytes());
+        int rowsEnd = input.position() + limit * format.rowBytes();
+        SkipChanges skipRecords = StoredMessages.parseMessage(
+                "table segment", SkipChanges.parser(), bytes.substring(rowsEnd, input.limit()));
+        input.limit(rowsEnd);
         for (int offset = input.position() + format.featureOffset();
                 offset < input.limit();
                 offset += format.rowBytes()) {
             SEGMENT.checkRange("feature marker", input.get(offset), layout.featureCount());
         }
-        return new SegmentImage(version, number, limit, format, MemorySegment.ofBuffer(input));
+        return new SegmentImage(version, number, limit, format, MemorySegment.ofBuffer(input), skipRecords);
     }
 
     /** Replaces the store's copy of this segment. */

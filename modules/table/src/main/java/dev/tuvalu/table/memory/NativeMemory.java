@@ -33,7 +33,7 @@ public final class NativeMemory {
         return ADDRESS_SPACE.get(INT32, address);
     }
 
-    static long getLong(long address) {
+    public static long getLong(long address) {
         return ADDRESS_SPACE.get(INT64, address);
     }
 

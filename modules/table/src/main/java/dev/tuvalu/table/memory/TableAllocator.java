@@ -12,19 +12,19 @@ public final class TableAllocator {
     }
 
     /** Safe on any thread. */
-    long getAllocatedBytes() {
+    public long getAllocatedBytes() {
         return allocatedBytes;
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
-    long allocateBlock(long sizeBytes) {
+    public long allocateBlock(long sizeBytes) {
         long address = memory.allocateBlock(kind, sizeBytes);
         allocatedBytes += sizeBytes;
         return address;
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
-    void freeBlock(long address, long sizeBytes) {
+    public void freeBlock(long address, long sizeBytes) {
         memory.freeBlock(kind, address, sizeBytes);
         allocatedBytes -= sizeBytes;
     }

@@ -30,7 +30,9 @@ public final class TableMemory implements AutoCloseable {
     public enum BlockKind {
         PAGE,
         INDEX,
-        FILTER
+        FILTER,
+        /** Counts toward neither the limit nor the used bytes, from which the row capacity is derived. */
+        SKIP_RECORD
     }
 
     /** The unused memory of one kind's slabs. */
@@ -65,9 +67,11 @@ public final class TableMemory implements AutoCloseable {
     private final Region pageRegion = new Region();
     private final Region indexRegion = new Region();
     private final Region filterRegion = new Region();
+    private final Region skipRecordRegion = new Region();
     private final @Nullable DormantDisk disk;
     private final AtomicLong hugePageBytes = new AtomicLong();
     private volatile long usedBytes;
+    private volatile long skipRecordBytes;
     private volatile boolean closed;
 
     /** Creates a pool without a limit. */
@@ -111,6 +115,11 @@ public final class TableMemory implements AutoCloseable {
         return disk == null ? usedBytes : Math.max(0, usedBytes - disk.getRetiredSummaryBytes());
     }
 
+    /** Returns the size of the blocks of skip records, which {@link #getUsedBytes} omits. */
+    public long getSkipRecordBytes() {
+        return skipRecordBytes;
+    }
+
     /** Returns the memory that the kernel has confirmed to be in huge pages. The small first slabs are not counted. */
     public long getHugePageBytes() {
         return hugePageBytes.get();
@@ -121,6 +130,7 @@ public final class TableMemory implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         usedBytes = 0;
+        skipRecordBytes = 0;
         slabs.forEach(Slab::discardContents);
     }
 
@@ -138,7 +148,7 @@ public final class TableMemory implements AutoCloseable {
     synchronized void freeBlock(BlockKind kind, long address, long sizeBytes) {
         if (!closed) {
             getRegion(kind).freeExtents.addRange(address, sizeBytes);
-            usedBytes -= sizeBytes;
+            countBytes(getRegion(kind), -sizeBytes);
         }
     }
 
@@ -147,12 +157,13 @@ public final class TableMemory implements AutoCloseable {
             case PAGE -> pageRegion;
             case INDEX -> indexRegion;
             case FILTER -> filterRegion;
+            case SKIP_RECORD -> skipRecordRegion;
         };
     }
 
     private synchronized long takeBlock(Region region, long sizeBytes) {
         checkState(!closed, "TableMemory is closed");
-        if (limitBytes > 0 && usedBytes + sizeBytes > limitBytes) {
+        if (region != skipRecordRegion && limitBytes > 0 && usedBytes + sizeBytes > limitBytes) {
             throw new TuvaluException(
                     ErrorCode.TOO_LARGE,
                     ("The model does not fit: tables use %d bytes and need %d more, but table.max_memory is %d bytes."
@@ -163,8 +174,16 @@ public final class TableMemory implements AutoCloseable {
             addSlab(region, Math.max(region.nextSlabBytes, LongMath.ceilingPowerOfTwo(sizeBytes)));
             return region.freeExtents.takeRange(sizeBytes).orElseThrow();
         });
-        usedBytes += sizeBytes;
+        countBytes(region, sizeBytes);
         return address;
+    }
+
+    private synchronized void countBytes(Region region, long changeBytes) {
+        if (region == skipRecordRegion) {
+            skipRecordBytes += changeBytes;
+        } else {
+            usedBytes += changeBytes;
+        }
     }
 
     private void addSlab(Region region, long sizeBytes) {

@@ -38,6 +38,7 @@ final class SparseStepBuilder implements StepBuilder {
     private final GradientAccumulator accumulator;
     private final StepEncoder encoder;
     private final OperationEncoder operationEncoder;
+    private final SkipStepBuilder skips;
     private final DormantLoader loader;
     private final LongSupplier ageProvedNanos;
     private final long maxShardRows;
@@ -59,6 +60,7 @@ final class SparseStepBuilder implements StepBuilder {
         var tableSettings = TableSettings.fromConfig(context.node().config());
         this.encoder = new StepEncoder(context.getSchema(), tableSettings);
         this.operationEncoder = new OperationEncoder(context.getSchema(), tableSettings);
+        this.skips = new SkipStepBuilder(context, state.getTable().getSkipStore());
         this.loader = new DormantLoader(schema, loop.getRandom());
         this.ageProvedNanos = () -> context.proofsByShard().apply(shard).ageProvedNanos();
         this.maxShardRows = tableSettings.getMaxShardRows(schema.shardCount());
@@ -82,6 +84,7 @@ final class SparseStepBuilder implements StepBuilder {
     @Override
     public boolean isFull() {
         return accumulator.getRowCount() >= maxRowCount
+                || accumulator.getSwipes().getPairCount() >= maxRowCount
                 || DormantLoader.exceedsReadLimit(state.getTable(), accumulator.getKeys());
     }
 
@@ -117,6 +120,12 @@ final class SparseStepBuilder implements StepBuilder {
                 step.getExpiryScan(), Math.ceilDiv(loop.getNanos() - ageProvedNanos.getAsLong(), 1_000_000));
         EncodedStep encoded = encoder.encodeStep(
                 state.getTable(), accumulator, dormantInput.resultNow(), step.getClockMillis(), loop.getRandom());
+        skips.addSwipes(
+                step,
+                accumulator.getSwipes(),
+                encoder.getExpiryScan(),
+                Math.min(maxShardRows, Math.min(getRowCapacity(step), getMemoryCapacity())),
+                loop.getNanos());
         accumulator.clear();
         setColumns(step.setExpiryScan(encoder.getExpiryScan()), encoded);
         if (step.getOperationState().hasIncompleteRestore()) {
@@ -126,6 +135,9 @@ final class SparseStepBuilder implements StepBuilder {
 
     @Override
     public boolean buildOperationStep(RowOperation operation, Step.Builder step) {
+        if (skips.tryAddPartialRemoval(step, operation)) {
+            return false;
+        }
         var recorder = new DeletionRecorder(schema, state.getDeletions(), step);
         recorder.recordDeletions(operation, loop.getUnixMillis());
         RowOperation filtered = recorder.skipDeletedRows(operation);
@@ -144,6 +156,7 @@ final class SparseStepBuilder implements StepBuilder {
         countRows("deleted", result.deletedCount());
         loader.finishOperationStep(dormantInput.resultNow(), result.isLast());
         if (result.isLast()) {
+            skips.addOperation(step, filtered);
             int skippedCount = RowOperations.countWrittenRows(operation) - RowOperations.countWrittenRows(filtered);
             OperationState.Builder totals = step.getOperationStateBuilder();
             totals.setOmittedRowCount(totals.getOmittedRowCount() + result.omittedCount())

@@ -1,0 +1,76 @@
+package dev.tuvalu.model.skip;
+
+import com.google.common.primitives.Longs;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.model.row.RowIndexes;
+
+/**
+ * One user's reaction to her skips: a pure function from a candidate's prediction to its score.
+ *
+ * <p>A candidate's <i>depth</i> is 0 unless one of its categories is demoted, and rises with the recency of that category's latest
+ * skip. Each depth has a range of positive floats, below that of the previous depth. Depth 0 has all predictions, which are above 2^-44.
+ *
+ * @param user the index of the user's key in {@code keys}
+ * @param demotions the tags of her demoted categories, the most recently skipped one first
+ */
+@SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+public record SkipReaction(SkipFeatures features, KeyBatch keys, RowIndexes rowIndexes, int user, long[] demotions) {
+    private static final int BITS_PER_OCTAVE = 1 << 23;
+    private static final int MIN_PREDICTION_BITS = Float.floatToRawIntBits(0x1p-44f);
+
+    /** Predictions below this come from logits that are 11 or more floats of the result apart, so the compression keeps them distinct. */
+    private static final int TAIL_END_BITS = Float.floatToRawIntBits(0x1p-16f);
+
+    private static final int TAIL_COMPRESSION = 7;
+    private static final int TAIL_SIZE = (TAIL_END_BITS - MIN_PREDICTION_BITS) / TAIL_COMPRESSION;
+
+    /** The floats of one depth: the compressed tail, and one for each prediction from its end to 1. */
+    private static final int RANGE_SIZE = TAIL_SIZE + 16 * BITS_PER_OCTAVE + 1;
+
+    /** The number of ranges that the normal floats hold. More demotions divide them, so close predictions can get equal scores. */
+    private static final int FULL_RANGE_COUNT = 4;
+
+    /**
+     * Replaces the predictions of a request, which are by objective and candidate, with its scores. A user without a row is scored as a new
+     * one, even before her records are removed.
+     */
+    public void demoteCandidates(RowBatch rows, float[][] predictions, int candidateCount) {
+        if (demotions.length > 0 && rows.getPresence()[user]) {
+            for (int candidate = 0; candidate < candidateCount; candidate++) {
+                demoteCandidate(predictions, candidate);
+            }
+        }
+    }
+
+    int computeDepth(int candidate) {
+        int depth = 0;
+        int end = features.getCategoryStart(rowIndexes, candidate + 1);
+        for (int offset = features.getCategoryStart(rowIndexes, candidate); offset < end; offset++) {
+            int index = Longs.indexOf(
+                    demotions, features.computeTag(keys, user, rowIndexes.getIndexes()[offset]));
+            depth = Math.max(depth, index < 0 ? 0 : demotions.length - index);
+        }
+        return depth;
+    }
+
+    /** The same for one candidate of a user who has a row. */
+    public void demoteCandidate(float[][] predictions, int candidate) {
+        int depth = computeDepth(candidate);
+        for (float[] values : predictions) {
+            values[candidate] = demoteProbability(values[candidate], depth, demotions.length);
+        }
+    }
+
+    static float demoteProbability(float probability, int depth, int maxDepth) {
+        if (depth == 0) {
+            return probability;
+        }
+        int bits = Math.max(MIN_PREDICTION_BITS, Float.floatToRawIntBits(probability));
+        long offset = bits < TAIL_END_BITS
+                ? (bits - MIN_PREDICTION_BITS) / TAIL_COMPRESSION
+                : (long) TAIL_SIZE + bits - TAIL_END_BITS;
+        long rangeSize = (long) RANGE_SIZE * FULL_RANGE_COUNT / Math.max(FULL_RANGE_COUNT, maxDepth);
+        return Float.intBitsToFloat((int) (MIN_PREDICTION_BITS - depth * rangeSize + offset * rangeSize / RANGE_SIZE));
+    }
+}

@@ -1,0 +1,67 @@
+package dev.tuvalu.model.skip;
+
+import dev.tuvalu.core.data.EventLabels;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.data.SwipeKind;
+import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.row.RowIndexes;
+import dev.tuvalu.table.skip.SwipeEntry;
+import dev.tuvalu.table.skip.SwipeList;
+import java.util.Arrays;
+
+/** Lists the swipes of a worker's batch by the shards of their users. */
+public final class SwipeCollector {
+    private final SkipFeatures features;
+    private final int approvalMask;
+    private final SwipeList[] swipesByShard;
+    private final long[] tags;
+
+    public SwipeCollector(Schema schema, ModelSettings settings) {
+        features = new SkipFeatures(schema, settings);
+        approvalMask = SwipeKind.computeApprovalMask(schema.objectives());
+        swipesByShard = new SwipeList[schema.shardCount()];
+        Arrays.setAll(swipesByShard, _ -> new SwipeList());
+        tags = new long[schema.getMaxIdsPerEvent()];
+    }
+
+    /** Replaces the swipes by those of a batch. */
+    public void collectSwipes(KeyBatch keys, RowIndexes rowIndexes, EventLabels labels) {
+        for (SwipeList swipes : swipesByShard) {
+            swipes.clear();
+        }
+        for (int event = 0; event < labels.getSize(); event++) {
+            int user = features.findUser(rowIndexes, event);
+            SwipeKind kind = SwipeKind.classifyEvent(labels, event, approvalMask);
+            if (user >= 0 && kind != SwipeKind.NO_SWIPE) {
+                int tagCount = kind == SwipeKind.OTHER_SWIPE ? 0 : computeTags(keys, rowIndexes, user, event);
+                swipesByShard[keys.getShard(user, swipesByShard.length)].addSwipe(
+                        keys.getHash(user), labels.getAppendTime(event), kind, tags, tagCount);
+            }
+        }
+    }
+
+    public SwipeList getSwipes(int shard) {
+        return swipesByShard[shard];
+    }
+
+    /** Writes the lowest distinct tags of an event's categories, so that a list's order has no effect, and returns their number. */
+    private int computeTags(KeyBatch keys, RowIndexes rowIndexes, int user, int event) {
+        int start = features.getCategoryStart(rowIndexes, event);
+        int count = features.getCategoryStart(rowIndexes, event + 1) - start;
+        for (int index = 0; index < count; index++) {
+            tags[index] = features.computeTag(keys, user, rowIndexes.getIndexes()[start + index]);
+        }
+        if (count <= 1) {
+            return count;
+        }
+        Arrays.sort(tags, 0, count);
+        int distinctCount = 1;
+        for (int index = 1; index < count && distinctCount < SwipeEntry.MAX_CATEGORIES; index++) {
+            if (tags[index] != tags[distinctCount - 1]) {
+                tags[distinctCount++] = tags[index];
+            }
+        }
+        return distinctCount;
+    }
+}

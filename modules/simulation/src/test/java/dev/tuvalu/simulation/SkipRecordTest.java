@@ -1,0 +1,170 @@
+package dev.tuvalu.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.proto.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The reaction to skips on every replica of a cluster. Each swipe is a batch, which has one event of each user. */
+class SkipRecordTest {
+    private static final ClusterSpec SPEC =
+            ClusterSpec.DEFAULT.withOverrides("cluster.partitions=3", "checkpoint.interval=1s");
+    private static final long[] USERS = LongStream.range(100, 112).toArray();
+    private static final List<Long> CATEGORIES = List.of(0L, 1L, 2L);
+    private static final int CATEGORY_FEATURE = 3;
+
+    @TempDir
+    Path directory;
+
+    static Stream<ClusterSpec> listSpecs() {
+        return Stream.of(
+                SPEC,
+                SPEC.withOverrides("model.dimension=1"),
+                SPEC.withReplicas(4).withOverrides("serving.copies=2"),
+                SPEC.withReplicas(6)
+                        .withOverrides("serving.copies=2", "serving.scorers=\"replica-[01]\"", "serving.active_rows=0"),
+                SPEC.withOverrides("table.segments=1", "serving.scorers=replica-0", "serving.active_rows=4"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSpecs")
+    void historyAndDemotionsSurviveRestartsFromCheckpoints(ClusterSpec spec) {
+        var fixture = new LifecycleFixture(directory, spec);
+        Scenario scenario = fixture.scenario;
+        assertDemotions(scenario, sendSwipes(scenario, "view 0, skip 0, skip 1, view 0, skip 0"));
+
+        fixture.restartTrainersAndReplicas();
+        assertDemotions(scenario, sendSwipes(scenario, "skip 1, view 0, skip 0, skip 1"), 1, 0);
+
+        fixture.restartTrainersAndReplicas();
+        assertDemotions(scenario, sendSwipes(scenario, "like 2, like 2"), 1, 0);
+        assertDemotions(scenario, sendSwipes(scenario, "view 1"), 1);
+        assertDemotions(scenario, sendSwipes(scenario, "finish 1"));
+        scenario.verifyConvergence();
+    }
+
+    @Test
+    void swipesThatWaitInSeveralPartitionsKeepTheOrderOfTheirAcknowledgements() {
+        var scenario = Scenario.startIdle(SPEC);
+        for (int round = 0; round < 3; round++) {
+            scenario.crashNodes(Role.TRAINER);
+            Token token = sendSwipes(
+                    scenario,
+                    "like 0, like 1, view 2, view 2, view 2, skip 0, skip 1, skip 0, skip 1, skip 1, skip 0, view 2, view 2");
+            scenario.restartNodes(Role.TRAINER);
+            scenario.awaitStableCluster();
+
+            assertDemotions(scenario, token, 0, 1);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSnapshotSources")
+    void restoreIntoAnotherShardCountReplacesHistoriesAndDemotions(ClusterSpec spec, int otherRowCount)
+            throws IOException {
+        var source = new LifecycleFixture(directory, spec);
+        Token token = sendSwipes(source.scenario, "skip 1, skip 1, skip 0, skip 0, skip 0");
+        for (long id = 1000; id < 1000 + otherRowCount; id += 100) {
+            source.scenario.trainRange(id, id + 100);
+        }
+        assertDemotions(source.scenario, token, 0);
+        var target = new LifecycleFixture(directory, SPEC.withOverrides("cluster.shards=5"));
+        assertDemotions(target.scenario, sendSwipes(target.scenario, "skip 2, skip 2, skip 2"), 2);
+
+        target.restoreSnapshot(source.takeSnapshot());
+
+        assertDemotions(target.scenario, Token.EMPTY, 0);
+        assertDemotions(target.scenario, sendSwipes(target.scenario, "skip 2, skip 1"), 1, 0);
+    }
+
+    static Stream<Object[]> listSnapshotSources() {
+        return Stream.of(new Object[] {SPEC, 0}, new Object[] {SPEC.withDormantRows(), 1500});
+    }
+
+    @Test
+    void deletionRemovesHistoryAndDemotions() {
+        var fixture = new LifecycleFixture(directory, SPEC);
+        assertDemotions(fixture.scenario, sendSwipes(fixture.scenario, "skip 0, skip 0, skip 0"), 0);
+
+        fixture.deleteUsers(USERS[0], USERS[0] + USERS.length);
+
+        assertDemotions(fixture.scenario, sendSwipes(fixture.scenario, "skip 0"));
+    }
+
+    @Test
+    void recordsExpireWithTheirUser() {
+        var scenario = Scenario.startIdle(SPEC.withOverrides("features.user.ttl=5s"));
+        Token token = sendSwipes(scenario, "skip 0, skip 0, skip 0");
+        scenario.simulator.runFor(Duration.ofSeconds(4));
+        assertDemotions(scenario, token, 0);
+
+        scenario.simulator.runFor(Duration.ofSeconds(3));
+
+        assertDemotions(scenario, token);
+        assertDemotions(scenario, sendSwipes(scenario, "skip 0"));
+    }
+
+    /** Sends each "ACTION CATEGORY" of {@code swipes} after the acknowledgement of the previous one. */
+    private static Token sendSwipes(Scenario scenario, String swipes) {
+        Token token = Token.EMPTY;
+        for (String swipe : swipes.split(", ", -1)) {
+            String[] fields = swipe.split(" ", -1);
+            SendEventsRequest.Builder batch = scenario.requests
+                    .createBatch(USERS)
+                    .clearActionNames()
+                    .addActionNames(fields[0])
+                    .setActions(ByteString.copyFrom(new byte[USERS.length]));
+            for (int event = 0; event < USERS.length; event++) {
+                batch.getColumnsBuilder(CATEGORY_FEATURE).setIds(event, Long.parseLong(fields[1]));
+            }
+            token = token.merge(
+                    scenario.cluster.awaitResult(scenario.traffic.sendBatch(batch.build()), Scenario.TIMEOUT));
+        }
+        return token;
+    }
+
+    /** Asserts that on every replica exactly {@code expected}, from the lowest score on, have scores below their predictions. */
+    private static void assertDemotions(Scenario scenario, Token token, int... expected) {
+        SimulatedCluster cluster = scenario.cluster;
+        cluster.runUntil("the swipes are trained", () -> cluster.getHistory().isTrained(token), Scenario.TIMEOUT);
+        for (SimulatedNode replica : cluster.listNodes(Role.REPLICA)) {
+            for (long user : USERS) {
+                var request = ScoreRequest.newBuilder()
+                        .setIncludePredictions(true)
+                        .setMinToken(token.isEmpty() ? "" : token.encode())
+                        .setMaxWaitMs(5000)
+                        .addColumns(Column.newBuilder().setFeature("user").addIds(user));
+                Stream.of("clip", "author", "category")
+                        .forEach(feature -> request.addColumns(
+                                Column.newBuilder().setFeature(feature).addAllIds(CATEGORIES)));
+                ScoreResponse response = cluster.awaitResult(
+                        cluster.getClient().scoreCandidates(replica, request.build()), Scenario.TIMEOUT);
+                assertThat(IntStream.range(0, CATEGORIES.size())
+                                .filter(index -> response.getScores(index) != response.getPredictions(index))
+                                .boxed()
+                                .sorted(Comparator.comparingDouble(response::getScores)))
+                        .as("user %d on %s", user, response.getReplica())
+                        .containsExactlyElementsOf(
+                                Arrays.stream(expected).boxed().toList());
+            }
+        }
+    }
+}

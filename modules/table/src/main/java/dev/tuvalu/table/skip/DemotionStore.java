@@ -1,0 +1,165 @@
+package dev.tuvalu.table.skip;
+
+import static dev.tuvalu.table.skip.WordList.RECORD_HEADER;
+
+import dev.tuvalu.table.memory.TableAllocator;
+import java.util.Arrays;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The demotions of one table, which other threads read at the version of their rows.
+ *
+ * <p>Before the writer changes any record of a step, it links their old values to a chain. A reader takes the chain's end before it
+ * reads its rows, and corrects its record from the later links. Only readers keep earlier links reachable. A reader waits only
+ * while the writer changes a record of the same segment.
+ */
+public final class DemotionStore {
+    public static final long[] NO_DEMOTIONS = {};
+
+    private static final class Link {
+        final long version;
+
+        /** A list of the records before the step of {@code version}, or null if a segment was replaced. */
+        final long @Nullable [] oldRecords;
+
+        volatile @Nullable Link next;
+
+        Link(long version, long @Nullable [] oldRecords) {
+            this.version = version;
+            this.oldRecords = oldRecords;
+        }
+    }
+
+    /** One read. It must be started before its version is determined. */
+    public final class Read {
+        private final Link start = publishedLink;
+
+        private Read() {}
+
+        /** Returns a user's demotions at {@code version}, or null if a segment has been replaced since the start. */
+        public long @Nullable [] findDemotions(long userHash, long version) {
+            long[] current = readCurrent(userHash);
+            for (Link link = start.next; link != null; link = link.next) {
+                long[] records = link.oldRecords;
+                if (records == null) {
+                    return null;
+                }
+                for (int offset = 0; link.version > version && offset < records.length; ) {
+                    int end = offset + RECORD_HEADER + (int) records[offset + 1];
+                    if (records[offset] == userHash) {
+                        return Arrays.copyOfRange(records, offset + RECORD_HEADER, end);
+                    }
+                    offset = end;
+                }
+            }
+            return current;
+        }
+    }
+
+    private final RecordMap[] segments;
+    private final StampedLock[] locks;
+    private final WordList oldRecords = new WordList();
+    private final long[] record = new long[SkipHistory.MAX_DEMOTIONS];
+    private Link lastLink = new Link(0, null);
+
+    /** No later link belongs to a version that the table had published when this was set. */
+    private volatile Link publishedLink = lastLink;
+
+    DemotionStore(int segmentCount, TableAllocator allocator) {
+        segments = new RecordMap[segmentCount];
+        locks = new StampedLock[segmentCount];
+        Arrays.setAll(segments, _ -> new RecordMap(allocator));
+        Arrays.setAll(locks, _ -> new StampedLock());
+    }
+
+    /** Safe on any thread. */
+    public Read startRead() {
+        return new Read();
+    }
+
+    /** Must follow the publication of each version. */
+    public void publishChanges() {
+        publishedLink = lastLink;
+    }
+
+    RecordMap selectSegment(long hashOrNumber) {
+        return segments[(int) hashOrNumber & (segments.length - 1)];
+    }
+
+    /** Writes those of a step's {@code records} whose keys are selected. */
+    void applyRecords(long version, WordList records, LongPredicate isSelected) {
+        long[] words = records.getWords();
+        oldRecords.clear();
+        for (int offset = 0; offset < records.getSize(); offset = records.findNextRecord(offset)) {
+            if (isSelected.test(words[offset])) {
+                RecordMap segment = selectSegment(words[offset]);
+                oldRecords.addRecord(
+                        words[offset], record, segment.readRecord(segment.findSlot(words[offset]), record));
+            }
+        }
+        if (oldRecords.getSize() == 0) {
+            return;
+        }
+        addLink(new Link(version, Arrays.copyOf(oldRecords.getWords(), oldRecords.getSize())));
+        for (int offset = 0; offset < records.getSize(); offset = records.findNextRecord(offset)) {
+            long key = words[offset];
+            if (isSelected.test(key)) {
+                StampedLock lock = selectLock(key);
+                long stamp = lock.writeLock();
+                try {
+                    selectSegment(key).writeRecord(key, words, offset + RECORD_HEADER, (int) words[offset + 1]);
+                } finally {
+                    lock.unlockWrite(stamp);
+                }
+            }
+        }
+    }
+
+    /** Runs a {@code change} of one segment that no link describes, and fails the reads that overlap with it. */
+    void replaceSegment(int number, Runnable change) {
+        addLink(new Link(0, null));
+        long stamp = locks[number].writeLock();
+        try {
+            change.run();
+        } finally {
+            locks[number].unlockWrite(stamp);
+        }
+    }
+
+    private void addLink(Link link) {
+        lastLink.next = link;
+        lastLink = link;
+    }
+
+    private StampedLock selectLock(long hash) {
+        return locks[(int) hash & (locks.length - 1)];
+    }
+
+    private long[] readCurrent(long userHash) {
+        StampedLock lock = selectLock(userHash);
+        long stamp = lock.tryOptimisticRead();
+        // A freed block stays mapped, so reading it is harmless.
+        long[] demotions = readRecord(userHash);
+        if (!lock.validate(stamp)) {
+            stamp = lock.readLock();
+            try {
+                demotions = readRecord(userHash);
+            } finally {
+                lock.unlockRead(stamp);
+            }
+        }
+        return demotions;
+    }
+
+    private long[] readRecord(long userHash) {
+        RecordMap.Block block = selectSegment(userHash).getBlock();
+        int slot = block.findSlot(userHash);
+        if (slot == RecordMap.NO_SLOT) {
+            return NO_DEMOTIONS;
+        }
+        var tags = new long[block.width()];
+        return Arrays.copyOf(tags, block.readRecord(slot, tags));
+    }
+}

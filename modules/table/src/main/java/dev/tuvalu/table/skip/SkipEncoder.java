@@ -1,0 +1,146 @@
+package dev.tuvalu.table.skip;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.RowValues;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.KeyRanges;
+import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.proto.SkipChanges;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Computes the skip changes of a shard's next step, without changing its store. Use it on the table's writer thread. */
+public final class SkipEncoder {
+    private final SkipRule rule;
+    private final SkipHistory history = new SkipHistory();
+    private final SwipeGroups groups = new SwipeGroups();
+    private final BitSet growingSegments = new BitSet();
+    private final WordList histories = new WordList();
+    private final WordList demotions = new WordList();
+    private final long[] tags = new long[SkipHistory.MAX_DEMOTIONS];
+    private final long[] storedTags = new long[SkipHistory.MAX_DEMOTIONS];
+
+    public SkipEncoder(SkipRule rule) {
+        this.rule = rule;
+    }
+
+    /** {@code ownerTime} is this node's current {@link dev.tuvalu.core.cluster.SwipeTime}. */
+    public SkipChanges encodeSwipes(SkipStore store, SwipeList swipes, long ownerTime, SkipRetention retention) {
+        startStep();
+        groups.groupSwipes(swipes);
+        growingSegments.clear();
+        for (int pair = 0; pair < swipes.getPairCount(); pair++) {
+            if (pair % SkipStore.BLOCK_SIZE == 0) {
+                store.prefetchHistories(swipes, pair, Math.min(swipes.getPairCount(), pair + SkipStore.BLOCK_SIZE));
+            }
+            if (groups.isFirstPair(pair)) {
+                encodeUser(store, swipes, pair, ownerTime);
+            }
+        }
+        retention.selectUsers(store, groups, growingSegments, userHash -> removeUser(store, userHash));
+        SkipChanges.Builder changes = finishStep();
+        if (swipes.getPairCount() > 0) {
+            changes.setSwipes(swipes.encode())
+                    .setWindow(rule.window())
+                    .setDuration(rule.duration())
+                    .setOwnerTime(ownerTime);
+        }
+        return changes.build();
+    }
+
+    /** Returns the changes of a step that must precede {@link #encodeOperation}, if the replaced range has too many records for one step. */
+    public Optional<SkipChanges> encodePartialRemoval(SkipStore store, RowOperation operation) {
+        long[] keys = listReplacedKeys(store, operation);
+        if (keys.length <= SkipRetention.MAX_REMOVALS_PER_STEP) {
+            return Optional.empty();
+        }
+        startStep();
+        Arrays.stream(keys, 0, SkipRetention.MAX_REMOVALS_PER_STEP).forEach(key -> removeUser(store, key));
+        return Optional.of(finishStep().build());
+    }
+
+    /** A row that {@code operation} deletes or replaces loses its records, and a written row gets those that it carries. */
+    public SkipChanges encodeOperation(SkipStore store, RowOperation operation, long clockMillis) {
+        startStep();
+        Arrays.stream(listReplacedKeys(store, operation)).forEach(key -> removeUser(store, key));
+        KeyBatch deletedKeys = RowOperations.decodeKeys(operation.getDeletedKeys());
+        for (int index = 0; index < deletedKeys.getSize(); index++) {
+            removeUser(store, deletedKeys.getHash(index));
+        }
+        RowValues rows = operation.getWrittenRows();
+        KeyBatch writtenKeys = RowOperations.decodeKeys(rows.getKeys());
+        for (int index = 0; index < writtenKeys.getSize(); index++) {
+            long key = writtenKeys.getHash(index);
+            ByteString entries = rows.getSkipHistoriesOrDefault(index, ByteString.EMPTY);
+            if (entries.isEmpty()) {
+                removeUser(store, key);
+            } else {
+                history.loadEntries(entries, rule);
+                histories.addRecord(
+                        key, history.finishRecord(clockMillis - rows.getIdleMillis(index)), history.getLength());
+                demotions.addRecord(key, tags, history.computeDemotions(rule, tags));
+            }
+        }
+        return finishStep().build();
+    }
+
+    private void encodeUser(SkipStore store, SwipeList swipes, int firstPair, long ownerTime) {
+        long userHash = swipes.getKey(firstPair);
+        RecordMap segment = store.selectHistories(userHash);
+        int slot = segment.findSlot(userHash);
+        if (slot == RecordMap.NO_SLOT) {
+            growingSegments.set((int) userHash & (store.getSegmentCount() - 1));
+        }
+        history.loadRecord(segment, slot);
+        boolean canHaveDemotions = history.hasRequiredSkips();
+        for (int pair = firstPair; pair != SwipeGroups.NO_PAIR; pair = groups.getNextPair(pair)) {
+            history.addSwipe(swipes, pair, groups.getTime(pair), ownerTime, rule);
+        }
+        int count = history.computeDemotions(rule, tags);
+        int storedCount = canHaveDemotions ? readDemotions(store, userHash) : 0;
+        if (!Arrays.equals(tags, 0, count, storedTags, 0, storedCount)) {
+            demotions.addRecord(userHash, tags, count);
+        }
+    }
+
+    private void removeUser(SkipStore store, long userHash) {
+        if (store.selectHistories(userHash).findSlot(userHash) != RecordMap.NO_SLOT) {
+            histories.addRecord(userHash, tags, 0);
+            if (readDemotions(store, userHash) > 0) {
+                demotions.addRecord(userHash, tags, 0);
+            }
+        }
+    }
+
+    private int readDemotions(SkipStore store, long userHash) {
+        RecordMap segment = store.getDemotions().selectSegment(userHash);
+        return segment.readRecord(segment.findSlot(userHash), storedTags);
+    }
+
+    /** Returns the keys of the replaced range, up to one more than a step can remove. */
+    private static long[] listReplacedKeys(SkipStore store, RowOperation operation) {
+        KeyRange range = operation.getReplacedRange();
+        return IntStream.range(0, operation.hasReplacedRange() ? store.getSegmentCount() : 0)
+                .filter(number -> KeyRanges.overlapsSegment(range, number, store.getSegmentCount()))
+                .mapToObj(store::selectHistories)
+                .flatMapToLong(segment -> segment.streamSlots()
+                        .mapToLong(segment::getKey)
+                        .filter(key -> KeyRanges.containsHash(range, key))
+                        .sorted())
+                .limit(SkipRetention.MAX_REMOVALS_PER_STEP + 1)
+                .toArray();
+    }
+
+    private void startStep() {
+        histories.clear();
+        demotions.clear();
+    }
+
+    private SkipChanges.Builder finishStep() {
+        return SkipChanges.newBuilder().setHistories(histories.encode()).setDemotions(demotions.encode());
+    }
+}

@@ -1,0 +1,195 @@
+package dev.tuvalu.table.skip;
+
+import static dev.tuvalu.table.skip.WordList.RECORD_HEADER;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.core.data.KeyRanges;
+import dev.tuvalu.core.proto.SkipChanges;
+import dev.tuvalu.table.memory.TableAllocator;
+import dev.tuvalu.table.memory.TableMemory;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+
+/** The skip records of one table, by segment. All methods belong to the table's writer thread, except {@link #getDemotions}. */
+public final class SkipStore {
+    /** The swipes whose cache misses overlap. */
+    static final int BLOCK_SIZE = 32;
+
+    private final boolean hasHistories;
+    private final TableMemory memory;
+    private final TableAllocator allocator;
+    private final RecordMap[] histories;
+    private final DemotionStore demotions;
+    private final SkipHistory history = new SkipHistory();
+    private final WordList historyRecords = new WordList();
+    private final WordList demotionRecords = new WordList();
+    private final SwipeList swipes = new SwipeList();
+
+    /** Receives the prefetching loads, which the compiler would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
+    /** Only a trainer's table {@code hasHistories}. */
+    public SkipStore(int segmentCount, boolean hasHistories, TableMemory memory) {
+        this.hasHistories = hasHistories;
+        this.memory = memory;
+        allocator = new TableAllocator(memory, TableMemory.BlockKind.SKIP_RECORD);
+        histories = new RecordMap[segmentCount];
+        Arrays.setAll(histories, _ -> new RecordMap(allocator));
+        demotions = new DemotionStore(segmentCount, allocator);
+    }
+
+    public DemotionStore getDemotions() {
+        return demotions;
+    }
+
+    public long getSizeBytes() {
+        return allocator.getAllocatedBytes();
+    }
+
+    /** Applies the changes of the step of {@code version} to the users whose key hashes are selected. */
+    public void applyChanges(long version, long clockMillis, SkipChanges changes, LongPredicate isSelected) {
+        decodeRecords(changes);
+        demotions.applyRecords(version, demotionRecords, isSelected);
+        long[] words = historyRecords.getWords();
+        for (int offset = 0; offset < historyRecords.getSize(); offset = historyRecords.findNextRecord(offset)) {
+            if (isSelected.test(words[offset])) {
+                selectHistories(words[offset])
+                        .writeRecord(words[offset], words, offset + RECORD_HEADER, (int) words[offset + 1]);
+            }
+        }
+        if (hasHistories && !changes.getSwipes().isEmpty()) {
+            applySwipes(changes, clockMillis, isSelected);
+        }
+    }
+
+    /** Returns the records of one segment, as the changes that write them to an empty one. */
+    public SkipChanges exportSegment(int number, boolean withHistories) {
+        demotionRecords.clear();
+        demotions.selectSegment(number).exportRecords(demotionRecords);
+        historyRecords.clear();
+        if (withHistories) {
+            histories[number].exportRecords(historyRecords);
+        }
+        return SkipChanges.newBuilder()
+                .setDemotions(demotionRecords.encode())
+                .setHistories(historyRecords.encode())
+                .build();
+    }
+
+    /** Replaces the records of one segment by a result of {@link #exportSegment}. */
+    public void importSegment(int number, SkipChanges records) {
+        decodeRecords(records);
+        demotions.replaceSegment(number, () -> replaceRecords(demotions.selectSegment(number), demotionRecords));
+        replaceRecords(histories[number], historyRecords);
+    }
+
+    public long digestDemotions(int number) {
+        return demotions.selectSegment(number).computeDigest();
+    }
+
+    public long digestHistories(int number) {
+        return histories[number].computeDigest();
+    }
+
+    /** Returns a user's history for {@code RowValues.skip_histories}; empty if she has none. */
+    public ByteString encodeHistory(long userHash) {
+        RecordMap segment = selectHistories(userHash);
+        int slot = segment.findSlot(userHash);
+        if (slot == RecordMap.NO_SLOT) {
+            return ByteString.EMPTY;
+        }
+        history.loadRecord(segment, slot);
+        return history.encodeEntries();
+    }
+
+    /** Returns the same for the users in {@code range}, by the hashes of their keys. The range has this store's segment count. */
+    public Map<Long, ByteString> encodeHistories(KeyRange range) {
+        return Arrays.stream(histories, range.getFirstSegment(), range.getEndSegment())
+                .flatMap(segment -> segment.streamSlots().mapToObj(segment::getKey))
+                .filter(key -> KeyRanges.containsHash(range, key))
+                .collect(Collectors.toMap(key -> key, this::encodeHistory));
+    }
+
+    /** Returns an upper bound of the size of all results of {@link #encodeHistory} in one segment. */
+    public long estimateHistoryBytes(int number) {
+        return (long) histories[number].getSize() * histories[number].getSlotBytes();
+    }
+
+    public void clear() {
+        for (int number = 0; number < histories.length; number++) {
+            demotions.replaceSegment(number, demotions.selectSegment(number)::clear);
+            histories[number].clear();
+        }
+    }
+
+    int getSegmentCount() {
+        return histories.length;
+    }
+
+    TableMemory getMemory() {
+        return memory;
+    }
+
+    RecordMap selectHistories(long hashOrNumber) {
+        return histories[(int) hashOrNumber & (histories.length - 1)];
+    }
+
+    /** Prefetches the histories of the pairs in {@code [start, end)}. A time is treated as a key, which is harmless. */
+    void prefetchHistories(SwipeList list, int start, int end) {
+        long sink = 0;
+        for (int pair = start; pair < end; pair++) {
+            sink += selectHistories(list.getKey(pair)).prefetchKey(list.getKey(pair));
+        }
+        for (int pair = start; pair < end; pair++) {
+            sink += selectHistories(list.getKey(pair)).prefetchRecord(list.getKey(pair));
+        }
+        prefetchSink = sink;
+    }
+
+    private void decodeRecords(SkipChanges changes) {
+        demotionRecords.decodeRecords(changes.getDemotions(), SkipHistory.MAX_DEMOTIONS);
+        historyRecords.decodeRecords(hasHistories ? changes.getHistories() : ByteString.EMPTY, SkipHistory.MAX_LENGTH);
+    }
+
+    private void applySwipes(SkipChanges changes, long clockMillis, LongPredicate isSelected) {
+        var rule = new SkipRule(changes.getWindow(), changes.getDuration());
+        swipes.clear();
+        swipes.addEncoded(changes.getSwipes().asReadOnlyByteBuffer());
+        long time = 0;
+        for (int pair = 0; pair < swipes.getPairCount(); pair++) {
+            if (pair % BLOCK_SIZE == 0) {
+                prefetchHistories(swipes, pair, Math.min(swipes.getPairCount(), pair + BLOCK_SIZE));
+            }
+            long key = swipes.getKey(pair);
+            if (swipes.isTime(pair)) {
+                time = key;
+            } else if (swipes.startsSwipe(pair) && isSelected.test(key)) {
+                RecordMap segment = selectHistories(key);
+                history.loadRecord(segment, segment.findSlot(key));
+                history.addSwipe(swipes, pair, time, changes.getOwnerTime(), rule);
+                segment.writeRecord(key, history.finishRecord(clockMillis), 0, history.getLength());
+            }
+        }
+    }
+
+    private static void replaceRecords(RecordMap segment, WordList records) {
+        segment.clear();
+        long[] words = records.getWords();
+        int count = 0;
+        long width = 0;
+        for (int offset = 0; offset < records.getSize(); offset = records.findNextRecord(offset)) {
+            count++;
+            width = Math.max(width, words[offset + 1]);
+        }
+        if (width > 0) {
+            segment.reserveRecords(count, (int) width);
+        }
+        for (int offset = 0; offset < records.getSize(); offset = records.findNextRecord(offset)) {
+            segment.writeRecord(words[offset], words, offset + RECORD_HEADER, (int) words[offset + 1]);
+        }
+    }
+}

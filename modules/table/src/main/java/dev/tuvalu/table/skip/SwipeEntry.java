@@ -1,0 +1,84 @@
+package dev.tuvalu.table.skip;
+
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.SwipeKind;
+
+/**
+ * One category of one swipe, in a word that is never 0. From its lowest bit:
+ *
+ * <pre>
+ * 40 bits  the category's tag; 0 for a swipe without a category, and for a skip that an approval has cancelled
+ *  2 bits  1 for a skip, 2 for an approval, 3 for another swipe
+ *  1 bit   set in each further category of a swipe
+ * 21 bits  the swipe's age, as of the latest swipe of its history; it saturates at 9 minutes
+ * </pre>
+ */
+public final class SwipeEntry {
+    /** The most categories of one swipe. */
+    public static final int MAX_CATEGORIES = 8;
+
+    static final long NO_TAG = 0;
+    static final long MAX_AGE = (1 << 21) - 1;
+
+    private static final int TAG_BITS = 40;
+    private static final long TAG_MASK = (1L << TAG_BITS) - 1;
+    private static final long KIND_MASK = 3L << TAG_BITS;
+    private static final long SKIP = 1L << TAG_BITS;
+    private static final long APPROVAL = 2L << TAG_BITS;
+    private static final long OTHER_SWIPE = 3L << TAG_BITS;
+    private static final long CONTINUATION = 4L << TAG_BITS;
+    private static final int AGE_SHIFT = TAG_BITS + 3;
+
+    private SwipeEntry() {}
+
+    /**
+     * Identifies a category within one user's records. IDs with equal upper 24 bits have distinct tags, and two others have
+     * equal ones for one in 2^40 values of {@code salt}. Stored data depends on this function.
+     */
+    public static long computeTag(long salt, long categoryId) {
+        long tag = (categoryId + KeyBatch.hashKey((int) (categoryId >>> TAG_BITS), salt)) & TAG_MASK;
+        return tag == NO_TAG ? 1 : tag;
+    }
+
+    static long createEntry(SwipeKind kind, long tag, boolean isContinuation) {
+        long kindBits = kind == SwipeKind.SKIP ? SKIP : kind == SwipeKind.APPROVAL ? APPROVAL : OTHER_SWIPE;
+        return tag | kindBits | (isContinuation ? CONTINUATION : 0);
+    }
+
+    static long getTag(long entry) {
+        return entry & TAG_MASK;
+    }
+
+    static long removeTag(long entry) {
+        return entry & ~TAG_MASK;
+    }
+
+    static boolean isSkip(long entry) {
+        return (entry & KIND_MASK) == SKIP;
+    }
+
+    static boolean isSkipOf(long entry, long tag) {
+        return (entry & (KIND_MASK | TAG_MASK)) == (SKIP | tag);
+    }
+
+    static boolean isApproval(long entry) {
+        return (entry & KIND_MASK) == APPROVAL;
+    }
+
+    static boolean isApprovalOf(long entry, long tag) {
+        return (entry & (KIND_MASK | TAG_MASK)) == (APPROVAL | tag);
+    }
+
+    static boolean isContinuation(long entry) {
+        return (entry & CONTINUATION) != 0;
+    }
+
+    static long getAge(long entry) {
+        return entry >>> AGE_SHIFT;
+    }
+
+    /** {@code elapsed} is from 0 to {@link #MAX_AGE}. */
+    static long addAge(long entry, long elapsed) {
+        return entry + (Math.min(elapsed, MAX_AGE - getAge(entry)) << AGE_SHIFT);
+    }
+}

@@ -1,0 +1,326 @@
+package dev.tuvalu.table.skip;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.core.cluster.SwipeTime;
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.RowValuesBuilder;
+import dev.tuvalu.core.data.SwipeKind;
+import dev.tuvalu.core.proto.SkipChanges;
+import dev.tuvalu.table.memory.TableMemory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SkipStoreTest {
+    private static final int SEGMENT_COUNT = 4;
+    private static final long OWNER_TIME = 1L << 40;
+
+    private record Swipe(long user, long time, SwipeKind kind, List<Long> tags) {}
+
+    private final TableMemory memory = new TableMemory();
+    private final SkipStore owner = new SkipStore(SEGMENT_COUNT, true, memory);
+    private final SkipStore replica = new SkipStore(SEGMENT_COUNT, false, memory);
+    private SkipRule rule = new SkipRule(12, 4);
+    private long version;
+    private long clockMillis;
+
+    @AfterEach
+    void closeMemory() {
+        memory.close();
+    }
+
+    /** An approval that has left the history cannot cancel a later arrival, so the shuffled cases have none. */
+    @ParameterizedTest
+    @CsvSource({
+        "12, 4, 1, false",
+        "12, 4, 3, false",
+        "3, 1, 1, false",
+        "4, 9, 2, false",
+        "64, 32, 8, false",
+        "12, 4, 1, true",
+        "5, 7, 3, true"
+    })
+    void demotionsEqualThoseOfANaiveReference(int window, int duration, int maxTagCount, boolean isShuffled) {
+        rule = new SkipRule(window, duration);
+        var random = new Random(window + duration + maxTagCount);
+        var swipes = new ArrayList<Swipe>();
+        for (int time = 0; time < 3000; time++) {
+            int user = random.nextInt(12);
+            SwipeKind kind = random.nextInt(3) > 0
+                    ? SwipeKind.SKIP
+                    : isShuffled || random.nextBoolean() ? SwipeKind.OTHER_SWIPE : SwipeKind.APPROVAL;
+            int tagCount = random.nextInt(10) == 0 ? 0 : random.nextInt(1, maxTagCount + 1);
+            swipes.add(new Swipe(
+                    user,
+                    isShuffled ? time : time / 50,
+                    kind,
+                    random.longs(tagCount, 1, 2 + (long) user * maxTagCount)
+                            .distinct()
+                            .boxed()
+                            .toList()));
+        }
+        for (int start = 0; isShuffled && start < swipes.size(); start += 500) {
+            Collections.shuffle(swipes.subList(start, start + 500), random);
+        }
+        int demotionCount = 0;
+
+        for (int start = 0, end; start < swipes.size(); start = end) {
+            end = Math.min(swipes.size(), start + 1 + random.nextInt(40));
+            commitSwipes(swipes.subList(start, end));
+            int segment = random.nextInt(SEGMENT_COUNT);
+            owner.importSegment(segment, owner.exportSegment(segment, true));
+            owner.getDemotions().publishChanges();
+            assertThat(replica.digestDemotions(segment)).isEqualTo(owner.digestDemotions(segment));
+            for (int user = 0; user < 12; user++) {
+                List<Long> expected = computeExpectedDemotions(swipes.subList(0, end), user);
+                assertThat(readDemotions(user)).isEqualTo(expected);
+                demotionCount += expected.size();
+            }
+        }
+        assertThat(demotionCount).isGreaterThan(50);
+    }
+
+    @Test
+    void anApprovalCancelsExactlyTheSkipsWithEarlierTimesInAnyOrderOfArrival() {
+        commitSwipes(List.of(createSkip(1, 10), createSkip(1, 11), createSkip(1, 12)));
+        commitSwipes(List.of(new Swipe(1, 9, SwipeKind.APPROVAL, List.of(7L))));
+        commitSwipes(List.of(new Swipe(2, 13, SwipeKind.APPROVAL, List.of(7L))));
+        commitSwipes(List.of(createSkip(2, 10), createSkip(2, 11), createSkip(2, 12)));
+
+        assertThat(readDemotions(1)).containsExactly(7L);
+        assertThat(readDemotions(2)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PT0S, -PT2H", "PT5S, PT0S"})
+    void swipesAfterAJumpOfTheClockAreTheLatest(Duration earlierLead, Duration laterLead) {
+        commitSwipes(Collections.nCopies(
+                4,
+                new Swipe(1, OWNER_TIME + SwipeTime.convertDuration(earlierLead), SwipeKind.OTHER_SWIPE, List.of())));
+
+        commitSwipes(Collections.nCopies(3, createSkip(1, OWNER_TIME + SwipeTime.convertDuration(laterLead))));
+
+        assertThat(readDemotions(1)).containsExactly(7L);
+    }
+
+    @Test
+    void aReadReturnsTheDemotionsOfItsVersionUnlessASegmentWasReplaced() {
+        DemotionStore.Read read = replica.getDemotions().startRead();
+        demoteUsers(1, 2);
+        commitSwipes(List.of(new Swipe(1, 0, SwipeKind.APPROVAL, List.of(7L))));
+
+        assertThat(read.findDemotions(1, 0)).isEmpty();
+        assertThat(read.findDemotions(1, 1)).containsExactly(7);
+        assertThat(read.findDemotions(1, 2)).isEmpty();
+        replica.importSegment(0, SkipChanges.getDefaultInstance());
+        assertThat(read.findDemotions(1, 2)).isNull();
+    }
+
+    @Test
+    void concurrentReadsSeeOneVersionWhileTheMapsGrowAndShrink() {
+        int lastVersion = 600;
+        var publishedVersion = new AtomicLong();
+        var writer = CompletableFuture.runAsync(() -> {
+            for (long next = 1; next <= lastVersion; next++) {
+                var records = new WordList();
+                for (long user = 0; user < 500; user++) {
+                    records.addRecord(user, new long[] {next, next}, (int) (next % 3));
+                }
+                replica.applyChanges(
+                        next,
+                        0,
+                        SkipChanges.newBuilder().setDemotions(records.encode()).build(),
+                        _ -> true);
+                publishedVersion.set(next);
+                replica.getDemotions().publishChanges();
+            }
+        });
+
+        for (long count = 0; !writer.isDone(); count++) {
+            DemotionStore.Read read = replica.getDemotions().startRead();
+            long readVersion = publishedVersion.get();
+            assertThat(read.findDemotions(count % 500, readVersion))
+                    .isEqualTo(LongStream.range(0, readVersion % 3)
+                            .map(_ -> readVersion)
+                            .toArray());
+        }
+        writer.join();
+    }
+
+    @Test
+    void recordsExpireWithinAFiftiethOfTheTtlAfterTheLatestSwipe() {
+        demoteUsers(0, 8);
+        for (clockMillis = 10; clockMillis <= 5100; clockMillis += 10) {
+            var retention = new SkipRetention(5000, clockMillis - 10, clockMillis, Long.MAX_VALUE, 0);
+            commitSwipes(clockMillis == 2000 ? List.of(createSkip(3, 0)) : List.of(), retention);
+            if (clockMillis == 5000) {
+                assertThat(countDemotedUsers(0, 8)).isEqualTo(8);
+            }
+        }
+
+        assertThat(countDemotedUsers(0, 8)).isEqualTo(1);
+        assertThat(owner.encodeHistory(3)).isNotEmpty();
+        assertThat(owner.encodeHistory(4)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10000, 0", "1000000000, 200000"})
+    void aFullShardKeepsTheLatestUsersInBoundedMemory(long rowCapacity, long maxMemoryBytes) {
+        for (int first = 0; first < 300_000; first += 1000) {
+            clockMillis++;
+            commitSwipes(
+                    listRuns(first, first + 1000),
+                    new SkipRetention(Long.MAX_VALUE, 0, 0, rowCapacity, maxMemoryBytes));
+        }
+
+        assertThat(countDemotedUsers(200_000, 300_000)).isEqualTo(100_000);
+        assertThat(countDemotedUsers(0, 150_000)).isZero();
+        assertThat(memory.getSkipRecordBytes()).isLessThan(17_000_000);
+    }
+
+    @Test
+    void aLargeReplacedRangeTakesSeveralSteps() {
+        demoteUsers(0, 80_000);
+        var range = KeyRange.newBuilder()
+                .setMinHash(100)
+                .setMaxHash(-1)
+                .setSegmentCount(1)
+                .setEndSegment(1);
+        RowOperation operation =
+                RowOperation.newBuilder().setReplacedRange(range).build();
+        var encoder = new SkipEncoder(rule);
+
+        commitChanges(encoder.encodePartialRemoval(owner, operation).orElseThrow());
+        commitChanges(encoder.encodePartialRemoval(owner, operation).orElseThrow());
+        assertThat(encoder.encodePartialRemoval(owner, operation)).isEmpty();
+        commitChanges(encoder.encodeOperation(owner, operation, 0));
+
+        assertThat(countDemotedUsers(0, 100)).isEqualTo(100);
+        assertThat(countDemotedUsers(100, 80_000)).isZero();
+    }
+
+    @Test
+    void aWrittenRowLosesItsRecordsAndAcceptsAnyBytesAsItsHistory() {
+        long user = KeyBatch.hashKey(0, 1);
+        var random = new Random(1);
+        for (int size : new int[] {5, 8, 64, 999, 100_000, 0}) {
+            commitSwipes(listRuns(user, user + 1));
+            var bytes = new byte[size];
+            random.nextBytes(bytes);
+            var rows = new RowValuesBuilder(1);
+            rows.addRow(0, 1, new short[1], 0, 0, 0);
+            rows.setSkipHistory(ByteString.copyFrom(bytes));
+
+            commitChanges(new SkipEncoder(rule)
+                    .encodeOperation(
+                            owner,
+                            RowOperation.newBuilder()
+                                    .setWrittenRows(rows.takeRows())
+                                    .build(),
+                            0));
+
+            assertThat(readDemotions(user)).isEmpty();
+        }
+        assertThat(owner.encodeHistory(user)).isEmpty();
+    }
+
+    /** Applies the rule's words to all of a user's swipes. */
+    private List<Long> computeExpectedDemotions(List<Swipe> allSwipes, long user) {
+        List<Swipe> swipes = allSwipes.stream()
+                .filter(swipe -> swipe.user() == user)
+                .sorted(Comparator.comparingLong(Swipe::time))
+                .toList()
+                .reversed();
+        List<Swipe> recentSwipes = swipes.subList(0, Math.min(swipes.size(), rule.duration()));
+        return recentSwipes.stream()
+                .filter(swipe -> swipe.kind() == SwipeKind.SKIP)
+                .flatMap(swipe -> swipe.tags().stream())
+                .distinct()
+                .filter(tag ->
+                        IntStream.range(0, recentSwipes.size()).anyMatch(index -> completesRun(swipes, index, tag)))
+                .toList();
+    }
+
+    private boolean completesRun(List<Swipe> latestFirst, int index, long tag) {
+        List<Swipe> sinceApproval = latestFirst.stream()
+                .takeWhile(swipe ->
+                        swipe.kind() != SwipeKind.APPROVAL || !swipe.tags().contains(tag))
+                .toList();
+        return latestFirst.get(index).kind() == SwipeKind.SKIP
+                && latestFirst.get(index).tags().contains(tag)
+                && sinceApproval.stream()
+                                .skip(index)
+                                .filter(swipe -> swipe.kind() == SwipeKind.SKIP)
+                                .limit(rule.window())
+                                .filter(swipe -> swipe.tags().contains(tag))
+                                .count()
+                        >= 3;
+    }
+
+    private static Swipe createSkip(long user, long time) {
+        return new Swipe(user, time, SwipeKind.SKIP, List.of(7L));
+    }
+
+    private static List<Swipe> listRuns(long firstUser, long endUser) {
+        return LongStream.range(firstUser, endUser)
+                .boxed()
+                .flatMap(user -> Collections.nCopies(3, createSkip(user, 0)).stream())
+                .toList();
+    }
+
+    private void demoteUsers(long firstUser, long endUser) {
+        commitSwipes(listRuns(firstUser, endUser));
+    }
+
+    private long countDemotedUsers(long firstUser, long endUser) {
+        return LongStream.range(firstUser, endUser)
+                .filter(user -> !readDemotions(user).isEmpty())
+                .count();
+    }
+
+    private List<Long> readDemotions(long user) {
+        return Longs.asList(requireNonNull(replica.getDemotions().startRead().findDemotions(user, version)));
+    }
+
+    private void commitSwipes(List<Swipe> swipes) {
+        commitSwipes(swipes, SkipRetention.UNLIMITED);
+    }
+
+    private void commitSwipes(List<Swipe> swipes, SkipRetention retention) {
+        var list = new SwipeList();
+        for (Swipe swipe : swipes) {
+            list.addSwipe(
+                    swipe.user(),
+                    swipe.time(),
+                    swipe.kind(),
+                    Longs.toArray(swipe.tags()),
+                    swipe.tags().size());
+        }
+        commitChanges(new SkipEncoder(rule).encodeSwipes(owner, list, OWNER_TIME, retention));
+    }
+
+    private void commitChanges(SkipChanges changes) {
+        version++;
+        for (SkipStore store : List.of(owner, replica)) {
+            store.applyChanges(version, clockMillis, changes, _ -> true);
+            store.getDemotions().publishChanges();
+        }
+    }
+}
