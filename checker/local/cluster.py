@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -94,6 +95,12 @@ class LocalCluster:
 
     def get_data_directory(self, name: str) -> Path:
         return Path(self._read_node(name)["data_directory"])
+
+    def delete_disk(self, name: str) -> None:
+        """Leaves an empty data directory, if the node has one."""
+        if "data_directory" in self._read_node(name):
+            shutil.rmtree(self.get_data_directory(name))
+            self.get_data_directory(name).mkdir()
 
     def is_running(self, name: str) -> bool:
         """Compares the process's start time too, because another process may have received the node's pid."""

@@ -116,9 +116,7 @@ class FaultInjector:
     def _empty_disk(self, role: str, fault: Fault) -> None:
         name = self._choose_node(role, fault)
         self._cluster.terminate_nodes([name])
-        data_directory = self._cluster.get_data_directory(name)
-        shutil.rmtree(data_directory)
-        data_directory.mkdir()
+        self._cluster.delete_disk(name)
         self._cluster.start_stopped_nodes()
 
     def _restore_old_disk(self, role: str, fault: Fault) -> None:

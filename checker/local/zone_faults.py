@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import random
-import shutil
 import signal
 import time
 import uuid
@@ -104,7 +103,7 @@ class ZoneFaultInjector:
         self._cluster.terminate_nodes(names)
         if destroys_disks:
             for name in names:
-                shutil.rmtree(self._cluster.get_data_directory(name), ignore_errors=True)
+                self._cluster.delete_disk(name)
 
     def _wait_for_service(self, lost_zone: str) -> None:
         """Waits until the other zones acknowledge batches, and a replica of theirs reflects them."""

@@ -6,6 +6,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
 import dev.tuvalu.api.v1.StorageStatus;
+import dev.tuvalu.core.storage.LedgerPlacement;
 import dev.tuvalu.core.storage.LedgerStore;
 import java.util.Comparator;
 import java.util.List;
@@ -14,9 +15,9 @@ import java.util.Optional;
 /**
  * The disk space that new ledgers can use, as of one {@link StorageStatus}. Ledgers spread evenly over the machines
  * that have space and need three of them, so no machine contributes more than the third by spare space. Nodes on one host
- * are assumed to share its disk.
+ * are assumed to share its disk. With zones, every entry also needs a copy outside the zone with the most space.
  *
- * @param limitingNode the node with the most spare space on that third machine
+ * @param limitingNode the node with the most spare space on that third machine, or else outside that zone
  * @param availableBytes the bytes of entries, not counting their copies, that fit above the margins
  */
 public record DiskBudget(StorageStatus.Node limitingNode, long availableBytes) {
@@ -30,6 +31,10 @@ public record DiskBudget(StorageStatus.Node limitingNode, long availableBytes) {
                     nodes.stream()
                             .mapToLong(node -> Math.max(0, computeSpareBytes(node)) / hosts.count(getHost(node)))
                             .sum());
+        }
+
+        String getZone() {
+            return firstNode.getZone();
         }
     }
 
@@ -52,7 +57,27 @@ public record DiskBudget(StorageStatus.Node limitingNode, long availableBytes) {
         long usableBytes = machines.stream()
                 .mapToLong(machine -> Math.min(machine.spareBytes(), limiting.spareBytes()))
                 .sum();
-        return Optional.of(new DiskBudget(limiting.firstNode(), usableBytes / LedgerStore.COPY_COUNT));
+        var budget = new DiskBudget(limiting.firstNode(), usableBytes / LedgerStore.COPY_COUNT);
+        return Optional.of(
+                LedgerPlacement.requiresTwoZones(Lists.transform(status.getNodesList(), StorageStatus.Node::getZone))
+                        ? budget.limitToOtherZones(machines)
+                        : budget);
+    }
+
+    /** {@code machines} are sorted by descending spare space. */
+    private DiskBudget limitToOtherZones(List<Machine> machines) {
+        DiskBudget budget = this;
+        for (String zone : machines.stream().map(Machine::getZone).distinct().toList()) {
+            List<Machine> others = machines.stream()
+                    .filter(machine -> zone.isEmpty() || !machine.getZone().equals(zone))
+                    .toList();
+            long spareBytes = others.stream().mapToLong(Machine::spareBytes).sum();
+            // Without any running node elsewhere, the cause of the outage is not the disk space.
+            if (!others.isEmpty() && spareBytes < budget.availableBytes()) {
+                budget = new DiskBudget(others.getFirst().firstNode(), spareBytes);
+            }
+        }
+        return budget;
     }
 
     private static long computeSpareBytes(StorageStatus.Node node) {

@@ -40,6 +40,16 @@ class DiskBudgetTest {
         assertThat(getAvailableBytes()).isEqualTo(400);
     }
 
+    @Test
+    void largeZoneAddsNoMoreThanTheOthersCanCopy() {
+        addMachines(3, 1_000_000);
+        addMachines(2, 600);
+        for (int index = 0; index < status.getNodesCount(); index++) {
+            status.getNodesBuilder(index).setZone(index < 3 ? "large" : "small");
+        }
+        assertThat(getAvailableBytes()).isEqualTo(1_200);
+    }
+
     private long getAvailableBytes() {
         return DiskBudget.fromStatus(status.build()).orElseThrow().availableBytes();
     }

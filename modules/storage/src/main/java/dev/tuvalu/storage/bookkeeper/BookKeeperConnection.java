@@ -110,7 +110,7 @@ public record BookKeeperConnection(
 
     /** The client forgets the bookies' addresses when its ZooKeeper session is replaced, and reloads them late. */
     void reloadBookieAddresses() throws Exception {
-        await(client.getMetadataClientDriver().getRegistrationClient().getWritableBookies());
+        readWritableBookies();
     }
 
     void reloadZones(StorageMembership membership) throws Exception {
@@ -121,8 +121,12 @@ public record BookKeeperConnection(
     Set<BookieId> readRegisteredBookies() throws Exception {
         RegistrationClient registry = client.getMetadataClientDriver().getRegistrationClient();
         return Sets.union(
-                await(registry.getWritableBookies()).getValue(),
-                await(registry.getReadOnlyBookies()).getValue());
+                readWritableBookies(), await(registry.getReadOnlyBookies()).getValue());
+    }
+
+    Set<BookieId> readWritableBookies() throws Exception {
+        return await(client.getMetadataClientDriver().getRegistrationClient().getWritableBookies())
+                .getValue();
     }
 
     public void close() throws BKException, InterruptedException {

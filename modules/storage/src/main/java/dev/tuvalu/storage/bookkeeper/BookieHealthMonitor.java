@@ -1,15 +1,19 @@
 package dev.tuvalu.storage.bookkeeper;
 
 import com.google.common.collect.Sets;
+import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.storage.common.PeriodicTask;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.client.BKException.Code;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieClient;
+import org.apache.bookkeeper.proto.BookieClientImpl;
 import org.apache.bookkeeper.proto.BookieProtocol;
 
 /**
@@ -62,6 +66,7 @@ final class BookieHealthMonitor implements AutoCloseable {
         long nowNanos = System.nanoTime();
         client.getFaultyBookies().forEach(bookie -> lastFailureNanos.put(bookie, nowNanos));
         Set<BookieId> registered = Sets.union(placement.getWritableBookies(), placement.getReadOnlyBookies());
+        List<BookieId> stalled = new ArrayList<>();
         for (BookieId bookie : registered) {
             Long startNanos = probeStartNanos.putIfAbsent(bookie, nowNanos);
             if (startNanos == null) {
@@ -70,6 +75,7 @@ final class BookieHealthMonitor implements AutoCloseable {
                 latencies.recordDelay(bookie, (double) (nowNanos - startNanos));
                 if (nowNanos - startNanos > STALL_NANOS) {
                     lastFailureNanos.put(bookie, nowNanos);
+                    stalled.add(bookie);
                 }
             }
         }
@@ -80,6 +86,18 @@ final class BookieHealthMonitor implements AutoCloseable {
                 bookie -> !registered.contains(bookie)
                         || nowNanos - lastFailureNanos.getOrDefault(bookie, nowNanos) < SUSPICION_NANOS);
         placement.setSuspectedBookies(failed, Sets.filter(registered, latencies::isLate));
+        stalled.forEach(this::disconnectIfReplaceable);
+    }
+
+    /**
+     * A ledger in two zones waits for each of its bookies, and replaces one only after a failed request. Closing the
+     * connection fails the requests long before their timeout.
+     */
+    private void disconnectIfReplaceable(BookieId bookie) {
+        if (placement.chooseAckQuorum().orElse(0) == LedgerStore.COPY_COUNT
+                && canAvoidSuspectedBookies(LedgerStore.COPY_COUNT)) {
+            ((BookieClientImpl) client).lookupClient(bookie).disconnect(/* wait= */ false);
+        }
     }
 
     private void sendProbe(BookieId bookie) {

@@ -62,6 +62,8 @@ final class PlacementRepair {
                         relocateCopy(ledgerId, firstEntryId, topology);
                     }
                 }
+            } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException _) {
+                LOGGER.debug("Ledger {} was deleted after the audit", ledgerId);
             } catch (BKException | TuvaluException e) {
                 LOGGER.warn("Cannot yet take over a copy of ledger {}: {}", ledgerId, e.getMessage());
             }

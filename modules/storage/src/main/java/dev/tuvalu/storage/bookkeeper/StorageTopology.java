@@ -47,7 +47,8 @@ record StorageTopology(
         StorageMembers stored = membership.readMembers();
         return new StorageTopology(
                 machines,
-                bookKeeper.placement().getWritableBookies(),
+                // The first audit of a returned zone must count its own node, which the placement learns of later.
+                bookKeeper.readWritableBookies(),
                 collectIds(stored.getMembersList().stream()),
                 stored.getReplacedBookieIdsList().stream().map(BookieId::parse).collect(Collectors.toSet()),
                 StorageZones.fromMembers(stored.getMembersList()),
