@@ -8,17 +8,24 @@ import dev.tuvalu.core.proto.Role;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's current {@link HealthEvaluator}, which needs no call to another node, and the metrics that export it. Thread-safe. */
 public final class HealthMonitor {
+    /** The addresses of the coordinators that run without a quorum, and a text with what they wait for and the remedy. */
+    public record MissingQuorum(Set<String> waitingAddresses, String explanation) {
+        public static final MissingQuorum NONE = new MissingQuorum(Set.of(), "");
+    }
+
     private record CachedEvaluator(ClusterView view, String controllerError, HealthEvaluator evaluator) {}
 
     private final Cluster cluster;
     private final Supplier<String> controllerError;
     private volatile @Nullable CachedEvaluator cached;
+    private volatile MissingQuorum missingQuorum = MissingQuorum.NONE;
 
     /** {@code controllerError} says why this node has no current placement, and is empty if it has one. */
     public HealthMonitor(Cluster cluster, Supplier<String> controllerError) {
@@ -59,8 +66,22 @@ public final class HealthMonitor {
         }
     }
 
+    public boolean hasController() {
+        return controllerError.get().isEmpty();
+    }
+
+    public void setMissingQuorum(MissingQuorum missingQuorum) {
+        this.missingQuorum = missingQuorum;
+    }
+
+    boolean isWaitingForQuorum(String address) {
+        return missingQuorum.waitingAddresses().contains(address);
+    }
+
     String getControllerError() {
-        return controllerError.get();
+        String error = controllerError.get();
+        String explanation = missingQuorum.explanation();
+        return error.isEmpty() || explanation.isEmpty() ? error : error + ". " + explanation;
     }
 
     /** A node that is cut off must not keep an alert firing with its outdated placement. */

@@ -100,11 +100,8 @@ public final class OverviewCollector {
             if (--pendingCount > 0) {
                 return;
             }
-            var snapshot = new ClusterSnapshot(
-                    view,
-                    context.schema(),
-                    Maps.transformValues(samples, TimedSample::sample),
-                    healthMonitor.getControllerError());
+            var snapshot =
+                    new ClusterSnapshot(view, context.schema(), listResponses(), healthMonitor.getControllerError());
             health.complete(snapshot.buildHealth());
             overview.complete(snapshot.buildOverview()
                     .setCollector(context.name())
@@ -112,6 +109,15 @@ public final class OverviewCollector {
                     .setActivity(computeActivity())
                     .build());
             previousSamples = samples;
+        }
+
+        /** A coordinator that waits for a quorum serves no sample, but it responds, so it counts as not ready. */
+        private Map<String, NodeSample> listResponses() {
+            Map<String, NodeSample> responses = new TreeMap<>(Maps.transformValues(samples, TimedSample::sample));
+            view.getPlacement().getMembersList().stream()
+                    .filter(member -> healthMonitor.isWaitingForQuorum(member.getAddress()))
+                    .forEach(member -> responses.putIfAbsent(member.getName(), NodeSample.getDefaultInstance()));
+            return responses;
         }
 
         private Overview.Activity computeActivity() {

@@ -57,8 +57,7 @@ public final class FixedSettingsGuard {
                                 ? checked
                                 : CompletableFuture.failedFuture(new TuvaluException(
                                         ErrorCode.UNAVAILABLE,
-                                        "%s waits for a quorum of the coordinators; its log names those that are missing"
-                                                .formatted(context.name()))));
+                                        "%s waits for a quorum of the coordinators".formatted(context.name()))));
         return checked;
     }
 

@@ -58,8 +58,8 @@ public final class NodeRuntime implements AutoCloseable {
         var node = new NodeRuntime(MemoryLimit.fitToHeap(
                 MemoryLimit.resolveMemoryLimit(config), Runtime.getRuntime().maxMemory()));
         if (node.settings.role() == Role.STORAGE) {
-            return StorageServer.start(
-                    config, config.getDuration("checkpoint.interval"), OrphanLedgerDetector::selectOrphans);
+            node.startStorage(config);
+            return node;
         }
         try {
             node.startRole().join();
@@ -75,10 +75,21 @@ public final class NodeRuntime implements AutoCloseable {
         resources.close();
     }
 
+    private void startStorage(Config storageConfig) {
+        StorageServer server = StorageServer.start(
+                storageConfig, storageConfig.getDuration("checkpoint.interval"), OrphanLedgerDetector::selectOrphans);
+        resources.addResource(
+                StopWitnessTask.start(server, settings.coordinators(), SecuritySettings.fromConfig(storageConfig)));
+        resources.addResource(server);
+    }
+
     private CompletableFuture<Void> startRole() {
         Optional<CoordinatorServer> coordinator = settings.role() == Role.COORDINATOR
                 ? Optional.of(resources.addResource(CoordinatorServer.start(config)))
                 : Optional.empty();
+        // A clean stop must depend neither on this node's admission nor on the closing of clients that need a quorum.
+        coordinator.ifPresent(
+                server -> Runtime.getRuntime().addShutdownHook(new Thread(server::close, "coordinator-stop")));
         var warmUp = new WarmUp(config);
         CompletableFuture<Void> kernels = warmUp.compileKernels(settings.role());
         var security = SecuritySettings.fromConfig(config);
@@ -91,6 +102,7 @@ public final class NodeRuntime implements AutoCloseable {
                 security,
                 Math.clamp(coreCount / 2, 1, MAX_TRANSPORT_THREADS)));
         coordinator.ifPresent(server -> RecoveryPeers.registerHandler(transport, server));
+        coordinator.ifPresent(server -> QuorumWaits.registerHandlers(transport, server));
         PrometheusMeterRegistry metrics = createMetrics(transport);
         List<EventLoop> dataLoops = IntStream.range(0, Math.min(coreCount, MAX_DATA_LOOPS))
                 .<EventLoop>mapToObj(index -> resources.addResource(new ThreadEventLoop("data-" + index)))
@@ -123,6 +135,7 @@ public final class NodeRuntime implements AutoCloseable {
             case TRAINER -> startTrainer(assembler, connectStorage(cluster, metrics), context, warmUp);
             default -> startReplica(assembler, new TableMemory(openDisk(context)), warmUp, metrics);
         };
+        resources.addResource(QuorumWaitMonitor.start(assembler, transport, settings.coordinators()));
         var frontend = FrontendSettings.fromConfig(config, settings.listenHost(), settings.getPublicPort());
         resources.addResource(PublicServer.start(frontend, context.schema(), metrics, services));
         // Resources close in reverse order, so the node still serves while it leaves.

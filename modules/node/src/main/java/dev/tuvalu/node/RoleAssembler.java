@@ -31,6 +31,7 @@ import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.trainer.TrainerNode;
 import dev.tuvalu.trainer.owner.LogSealer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -53,6 +54,7 @@ public final class RoleAssembler {
     private volatile String joinError = "";
 
     private volatile @Nullable GracefulShutdown shutdown;
+    private volatile @Nullable HealthMonitor healthMonitor;
 
     public RoleAssembler(NodeContext unboundContext, Member self, List<String> coordinators) {
         this.unboundContext = unboundContext;
@@ -70,6 +72,11 @@ public final class RoleAssembler {
 
     public Cluster getCluster() {
         return cluster;
+    }
+
+    /** Returns empty for a coordinator, and before the role's start. */
+    Optional<HealthMonitor> getHealthMonitor() {
+        return Optional.ofNullable(healthMonitor);
     }
 
     /** Completes once the role runs, or fails when the node's configuration does not fit the cluster. */
@@ -183,6 +190,7 @@ public final class RoleAssembler {
         BooleanSupplier readiness =
                 () -> !gracefulShutdown.hasStarted() && role.readiness().getAsBoolean();
         var health = new HealthMonitor(cluster, () -> membership.getControllerError() + joinError);
+        healthMonitor = health;
         health.registerGauges(context.metrics(), self.getRole(), readiness);
         var overviews = new OverviewCollector(context, cluster, health);
         var admin = new NodeAdmin(

@@ -2,16 +2,21 @@ package dev.tuvalu.storage;
 
 import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
+import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.bookkeeper.StorageMembership;
 import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.storage.disk.DiskStalls;
+import dev.tuvalu.storage.proto.QuorumWait;
+import dev.tuvalu.storage.proto.StopConfirmation;
 import dev.tuvalu.storage.zookeeper.QuorumMember;
 import dev.tuvalu.storage.zookeeper.ZooKeeperSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,6 +36,18 @@ public final class CoordinatorServer implements AutoCloseable {
 
     private final Optional<QuorumMember> member;
 
+    private record MemberReader(String machine) implements QuorumMember.StorageNodeReader {
+        @Override
+        public Map<String, Long> readCounters(MetadataStore metadata) throws Exception {
+            return new StorageMembership(metadata).readDiskCounters();
+        }
+
+        @Override
+        public List<String> listRemoteBookieIds(MetadataStore metadata) throws Exception {
+            return new StorageMembership(metadata).listBookieIdsOutside(machine);
+        }
+    }
+
     private CoordinatorServer(Optional<QuorumMember> member) {
         this.member = member;
     }
@@ -43,10 +60,9 @@ public final class CoordinatorServer implements AutoCloseable {
         }
         ZooKeeperSecurity.configureProcess(settings);
         try {
-            return new CoordinatorServer(Optional.of(QuorumMember.start(
-                    settings,
-                    ServerSettings.fromConfig(config),
-                    metadata -> new StorageMembership(metadata).readDiskCounters())));
+            ServerSettings server = ServerSettings.fromConfig(config);
+            return new CoordinatorServer(
+                    Optional.of(QuorumMember.start(settings, server, new MemberReader(server.machine()))));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot start the coordinator: " + e.getMessage(), e);
         }
@@ -72,6 +88,15 @@ public final class CoordinatorServer implements AutoCloseable {
             member.ifPresent(QuorumMember::acceptLoss);
         }
         return description;
+    }
+
+    public QuorumWait describeWait() {
+        return member.map(QuorumMember::describeWait).orElse(QuorumWait.getDefaultInstance());
+    }
+
+    /** Takes a storage node's response to the claim in {@link #describeWait}. */
+    public void recordConfirmation(StopConfirmation confirmation) {
+        member.ifPresent(server -> server.recordConfirmation(confirmation));
     }
 
     /** Keeps the quorum of an accepted loss from waiting for the coordinator at {@code address}, which does not respond. */

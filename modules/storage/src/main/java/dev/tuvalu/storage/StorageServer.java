@@ -23,6 +23,9 @@ import dev.tuvalu.storage.disk.DiskCounter;
 import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.GuardedLedgerStorage;
 import dev.tuvalu.storage.disk.ProcessRestart;
+import dev.tuvalu.storage.disk.StopWitness;
+import dev.tuvalu.storage.proto.StopClaim;
+import dev.tuvalu.storage.proto.StopConfirmation;
 import dev.tuvalu.storage.zookeeper.FailoverZooKeeper;
 import dev.tuvalu.storage.zookeeper.ZooKeeperMetadataStore;
 import dev.tuvalu.storage.zookeeper.ZooKeeperSecurity;
@@ -32,8 +35,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.client.BKException;
@@ -61,6 +66,9 @@ public final class StorageServer implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageServer.class);
 
+    /** How long a stop waits for a start that has advanced the disk's counter, and so superseded its last clean stop. */
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(8);
+
     private final StorageSettings storageSettings;
     private final ServerSettings settings;
     private final ServerConfiguration configuration;
@@ -69,14 +77,13 @@ public final class StorageServer implements AutoCloseable {
     private final long lockedAtNanos;
 
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    private final StopWitness witness;
     private volatile @Nullable RunningBookie running;
+    private volatile boolean isLaunching;
     private volatile boolean closed;
 
     private record RunningBookie(
-            BookieRegistry registry,
-            LifecycleComponentStack components,
-            DiskCounter counter,
-            PeriodicTask counterTask) {}
+            BookieRegistry registry, LifecycleComponentStack components, PeriodicTask counterTask) {}
 
     private StorageServer(Config config) throws IOException {
         storageSettings = StorageSettings.fromConfig(config);
@@ -85,6 +92,7 @@ public final class StorageServer implements AutoCloseable {
         ProcessRestart.waitForDiskSpace(settings.dataDirectory(), BookieDisk.measureJournalBytes(settings));
         directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
         lockedAtNanos = System.nanoTime();
+        witness = new StopWitness(BookieDisk.getBookieDirectory(settings), settings.machine());
         configuration = BookKeeperConfigurations.createBookieConfiguration(storageSettings, settings);
     }
 
@@ -115,20 +123,35 @@ public final class StorageServer implements AutoCloseable {
         return ready.copy();
     }
 
+    /** Returns whether this node runs and is connected to a coordinator that is part of a quorum. */
+    public boolean isConnected() {
+        RunningBookie bookie = running;
+        return bookie != null && bookie.registry().getZooKeeper().getState().isConnected();
+    }
+
+    /** See {@link StopWitness#confirmClaim}. */
+    public Optional<StopConfirmation> confirmClaim(StopClaim claim) throws IOException {
+        return witness.confirmClaim(claim);
+    }
+
     /** Flushes and stops the bookie. The process is expected to exit, which ends the remaining daemon threads. */
     @Override
     public void close() {
+        if (isLaunching) {
+            getReadiness()
+                    .completeOnTimeout(null, START_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        }
         closed = true;
         RunningBookie bookie = running;
         if (bookie == null) {
             return;
         }
         bookie.counterTask().close();
-        bookie.components().close();
         try (directoryLock) {
-            bookie.counter().markStopped();
+            bookie.components().close();
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot record the shutdown in " + settings.dataDirectory(), e);
+            throw new UncheckedIOException("Cannot unlock " + settings.dataDirectory(), e);
         } finally {
             bookie.registry().close();
         }
@@ -148,6 +171,7 @@ public final class StorageServer implements AutoCloseable {
         var metadata = new ZooKeeperMetadataStore(zooKeeper, storageSettings.metadataRoot());
         var membership = new StorageMembership(metadata);
         BookieDisk disk = new BookieDisk(settings, registry, metadata);
+        isLaunching = true;
         DiskCounter counter = callWithRetries(() -> {
             DiskCounter prepared = disk.prepareDisk(configuration);
             registry.waitUntilAddressIsFree(configuration.getBookieId(), settings.address());
@@ -170,6 +194,7 @@ public final class StorageServer implements AutoCloseable {
         // Generating an ID is a write, so the later reads of this session include every earlier write.
         ledgerStorage.prepareStart(
                 counter.getHistory(),
+                disk.getCleanStop(),
                 highestId -> callWithRetries(() -> registry.skipLedgerIds(highestId)),
                 () -> callWithRetries(bookKeeper::readOpenLedgerIds));
         components.start();
@@ -177,10 +202,13 @@ public final class StorageServer implements AutoCloseable {
             throw new IOException("The bookie stopped during its start with exitCode=" + bookie.getExitCode());
         }
         ledgerStorage.setShutdownListener(() -> handleFailure(new IOException("The bookie has stopped itself")));
+        ledgerStorage.setStopListener(stop -> {
+            counter.markStopped(stop);
+            LOGGER.info("Stopped cleanly");
+        });
         running = new RunningBookie(
                 registry,
                 components,
-                counter,
                 PeriodicTask.start("disk-counter", DiskCounter.INTERVAL, () -> advanceCounter(counter)));
         LOGGER.info("Bookie {} is listening on {}", configuration.getBookieId(), settings.address());
         ready.complete(null);

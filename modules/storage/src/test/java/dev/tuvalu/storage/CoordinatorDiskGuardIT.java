@@ -113,6 +113,68 @@ class CoordinatorDiskGuardIT {
     }
 
     @Test
+    void cleanlyStoppedCoordinatorsVoteWithoutAnAbsentOne() throws Exception {
+        lagging.kill();
+        waitUntilActive(intact, damaged);
+        for (NodeProcess coordinator : List.of(intact, damaged, intact)) {
+            coordinator.stop();
+            coordinator.start().waitUntilReady();
+            writeValue("after a restart");
+        }
+        writeValue("acknowledged");
+        intact.stop();
+        damaged.stop();
+        intact.start();
+        damaged.start();
+        assertThat(readValue()).isEqualTo("acknowledged");
+    }
+
+    /** The second run's write is on two coordinators. One is down, and the other returns to its first run's clean stop. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void snapshotOfACleanStopDoesNotVoteAfterALaterRun(boolean isLaggingOneTheWitness) throws Exception {
+        NodeProcess witness = isLaggingOneTheWitness ? lagging : intact;
+        NodeProcess absent = isLaggingOneTheWitness ? intact : lagging;
+        absent.kill();
+        waitUntilActive(witness, damaged);
+        damaged.stop();
+        damaged.backUpDisk();
+        if (isLaggingOneTheWitness) {
+            intact.start();
+            damaged.start().waitUntilReady();
+            intact.waitUntilReady();
+            lagging.stop();
+        } else {
+            damaged.start().waitUntilReady();
+        }
+        writeValue("acknowledged");
+        intact.kill();
+        damaged.kill();
+        damaged.restoreBackupAsSnapshot();
+        lagging.start();
+        damaged.start().waitForLog("stopped cleanly");
+
+        assertNoQuorum(lagging, damaged);
+        assertThat(damaged.readLog()).doesNotContain("This coordinator votes: ");
+
+        cluster.startAll();
+        assertThat(readValue()).isEqualTo("acknowledged");
+    }
+
+    @Test
+    void logThatIsShortenedAfterACleanStopDoesNotVote() throws Exception {
+        lagging.kill();
+        waitUntilActive(intact, damaged);
+        writeValue("in the zeroed tail");
+        damaged.stop();
+        zeroLogFrom(damaged, "in the zeroed tail");
+
+        damaged.start().waitForLog("compared its data");
+
+        assertNoQuorum(damaged);
+    }
+
+    @Test
     @Order(Integer.MAX_VALUE) // It leaves the cluster unusable.
     void twoEmptyCoordinatorsDoNotCreateAnotherCluster() throws Exception {
         cluster.killAll();
@@ -189,10 +251,7 @@ class CoordinatorDiskGuardIT {
         writeValue("after the election");
         writeValue("in the zeroed tail");
         cluster.killAll();
-        Path log = findLastLog(damaged);
-        byte[] content = Files.readAllBytes(log);
-        Arrays.fill(content, Bytes.indexOf(content, "in the zeroed tail".getBytes(UTF_8)), content.length, (byte) 0);
-        Files.write(log, content);
+        zeroLogFrom(damaged, "in the zeroed tail");
 
         lagging.start();
         damaged.start();
@@ -254,6 +313,20 @@ class CoordinatorDiskGuardIT {
         ByteBuffer torn = ByteBuffer.allocate(end + 20_000).put(content, 0, end);
         torn.putLong(123).putInt(10_000).put(new byte[10_000]).put((byte) 'B').putLong(hasLaterData ? 456 : 0);
         Files.write(file, torn.array());
+    }
+
+    /** Returns once their counters have advanced, so that each is the other's witness. */
+    private static void waitUntilActive(NodeProcess first, NodeProcess second) throws IOException {
+        for (NodeProcess coordinator : List.of(first, second, first)) {
+            coordinator.waitForCounterIncrement();
+        }
+    }
+
+    private static void zeroLogFrom(NodeProcess coordinator, String value) throws IOException {
+        Path log = findLastLog(coordinator);
+        byte[] content = Files.readAllBytes(log);
+        Arrays.fill(content, Bytes.indexOf(content, value.getBytes(UTF_8)), content.length, (byte) 0);
+        Files.write(log, content);
     }
 
     private static Path findLastLog(NodeProcess coordinator) {

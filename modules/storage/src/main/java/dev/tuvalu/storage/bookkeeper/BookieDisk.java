@@ -11,6 +11,7 @@ import dev.tuvalu.storage.disk.DiskState;
 import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.JournalRepair;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
+import dev.tuvalu.storage.proto.StorageStop;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -32,6 +33,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * bookie/disk-record       see {@link DiskRecord}
+ * bookie/clean-stop        see {@link StorageStop}
+ * bookie/claimed-stops     see {@code StopWitness}
  * bookie/new-disk          empty; exists from a start on an empty disk until the node is a member
  * bookie/rocksdb.ini       written at every start
  * bookie/journal, ledgers  BookKeeper's files
@@ -60,6 +63,7 @@ public final class BookieDisk {
     private final BookieRegistry registry;
     private final MetadataStore metadata;
     private final Path directory;
+    private Optional<StorageStop> cleanStop = Optional.empty();
 
     public BookieDisk(ServerSettings settings, BookieRegistry registry, MetadataStore metadata) {
         this.settings = settings;
@@ -101,6 +105,11 @@ public final class BookieDisk {
         return counter;
     }
 
+    /** Returns the clean stop after which {@link #prepareDisk} found the disk, and which ZooKeeper has confirmed as its last. */
+    public Optional<StorageStop> getCleanStop() {
+        return cleanStop;
+    }
+
     /** Adds the prepared disk's node to {@code membership}, also if the process that found the disk empty has ended before that. */
     public void joinMembership(StorageMembership membership, String bookieId) throws Exception {
         membership.addMember(bookieId, settings, /* isDiskNew= */ Files.exists(getNewDiskMarker()));
@@ -135,8 +144,13 @@ public final class BookieDisk {
         DiskState state = lacksFiles
                 ? DiskState.OUTDATED
                 : Comparators.max(DiskState.classifyDisk(record, recordedCounter), journal.getDiskState());
+        // A retry of the preparation finds the counter that the first attempt has advanced.
+        if (cleanStop.isEmpty()) {
+            cleanStop = DiskCounter.readCleanStop(directory, record, recordedCounter);
+        }
         DiskRecord adopted = record;
         if (state != DiskState.CURRENT) {
+            cleanStop = Optional.empty();
             if (isRunningElsewhere(record.node(), recordedCounter)) {
                 LOGGER.warn("{} is a copy of the disk of {}, which is running", directory, record.node());
                 return Optional.empty();
@@ -231,7 +245,7 @@ public final class BookieDisk {
                 getLedgerDirectory(settings).resolve(cookie));
     }
 
-    private static Path getBookieDirectory(ServerSettings settings) {
+    public static Path getBookieDirectory(ServerSettings settings) {
         return settings.dataDirectory().resolve("bookie");
     }
 }

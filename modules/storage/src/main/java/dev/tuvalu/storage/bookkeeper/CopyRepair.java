@@ -89,7 +89,7 @@ final class CopyRepair {
         if (metadata.isClosed() && getCorruptLedgerIds().contains(ledgerId)) {
             return false;
         }
-        boolean needsComparison = storage.mayHaveLostEntries(ledgerId) || uncomparedLedgerIds.contains(ledgerId);
+        boolean needsComparison = storage.mayLackEntries(ledgerId) || uncomparedLedgerIds.contains(ledgerId);
         if (metadata.isClosed() ? completeLedgerIds.contains(ledgerId) : !needsComparison) {
             return true;
         }

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * the third bookie   two bookies must lack the entry on disks that are
  * responds           current or unproven
  * has been replaced  current
- * is unreachable     current, and cannot have lost the entry in a restart
+ * is unreachable     current, and cannot have lost the entry in a crash
  * </pre>
  *
  * <p>An unreachable bookie may have the only intact copy, however long it has been away, so no timeout applies.
@@ -96,7 +96,7 @@ final class ExhaustiveRecovery {
         if (!unreachable.stream().allMatch(topology::isReplaced)) {
             throw new TuvaluException(
                     ErrorCode.UNAVAILABLE,
-                    "The recovery of ledger %d waits for a storage node that may have the only intact copy of entry %d: %s. %s"
+                    "The recovery of ledger %d waits for a storage node that may have the only intact copy of entry %d: %s. %s. An empty directory, under the absent node's name or address, also ends the wait"
                             .formatted(ledgerId, end.entryId(), end.describeStates(), LedgerStore.RECOVERY_ADVICE));
         }
     }

@@ -294,7 +294,7 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
         return candidates;
     }
 
-    private static String normalizeMachine(String machine) {
+    static String normalizeMachine(String machine) {
         return machine.replaceAll("[^a-zA-Z0-9.-]", "_");
     }
 }

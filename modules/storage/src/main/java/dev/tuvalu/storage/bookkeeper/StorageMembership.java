@@ -62,6 +62,15 @@ public record StorageMembership(MetadataStore metadata) {
         return counters;
     }
 
+    /** Returns the IDs of the members that were not created on {@code machine}. */
+    public List<String> listBookieIdsOutside(String machine) throws Exception {
+        String prefix = MachineAwarePlacement.normalizeMachine(machine) + ":";
+        return listMembers().stream()
+                .map(StorageMember::getBookieId)
+                .filter(bookieId -> !bookieId.startsWith(prefix))
+                .toList();
+    }
+
     Optional<StorageMember> findMember(HostAndPort address) throws Exception {
         return listMembers().stream()
                 .filter(member -> member.getAddress().equals(address.toString()))

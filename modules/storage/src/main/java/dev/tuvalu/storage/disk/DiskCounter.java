@@ -4,9 +4,11 @@ import static dev.tuvalu.storage.common.BlockingCalls.await;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.storage.MetadataStore;
+import dev.tuvalu.storage.proto.StorageStop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * A counter that a running server increments first on its disk and then in ZooKeeper, where it is the version of an
@@ -15,6 +17,8 @@ import java.time.Duration;
  */
 public final class DiskCounter {
     public static final Duration INTERVAL = Duration.ofMillis(500);
+
+    private static final String STOP_FILE_NAME = "clean-stop";
 
     private final Path directory;
     private final MetadataStore metadata;
@@ -40,6 +44,15 @@ public final class DiskCounter {
         return await(metadata.read(getMetadataPath(node))).version();
     }
 
+    /** Returns the clean stop that wrote {@code record}, if {@code recordedCounter} shows that no process has served since. */
+    public static Optional<StorageStop> readCleanStop(Path directory, DiskRecord record, long recordedCounter)
+            throws IOException {
+        return MessageFiles.readMessage(directory.resolve(STOP_FILE_NAME), StorageStop.parser())
+                .filter(stop -> record.stopped()
+                        && stop.getCounter() == record.counter()
+                        && agreesWith(record, recordedCounter));
+    }
+
     /** Continues from ZooKeeper's value, so the caller must have classified the disk. */
     public synchronized void increment() throws Exception {
         incrementFrom(readOwnCounter());
@@ -48,7 +61,7 @@ public final class DiskCounter {
     /** Increments only when the disk and ZooKeeper still agree, and returns whether they do. */
     public synchronized boolean verifyAndIncrement() throws Exception {
         long recorded = readOwnCounter();
-        boolean agrees = record.counter() == recorded || record.counter() == recorded + 1;
+        boolean agrees = agreesWith(record, recorded);
         if (agrees) {
             incrementFrom(recorded);
         }
@@ -60,7 +73,10 @@ public final class DiskCounter {
     }
 
     /** Records that the server has stopped, so that even a copy of this disk is known to be complete. */
-    public synchronized void markStopped() throws IOException {
+    public synchronized void markStopped(StorageStop stop) throws IOException {
+        MessageFiles.writeMessage(
+                directory.resolve(STOP_FILE_NAME),
+                stop.toBuilder().setCounter(record.counter()).build());
         writeRecord(record.counter(), true);
     }
 
@@ -74,6 +90,10 @@ public final class DiskCounter {
         return expectsOwnWrite && readPossiblyStaleCounter(metadata, record.node()) == record.counter()
                 ? record.counter()
                 : readRecordedCounter(metadata, record.node());
+    }
+
+    private static boolean agreesWith(DiskRecord record, long recorded) {
+        return record.counter() == recorded || record.counter() == recorded + 1;
     }
 
     private void incrementFrom(long recorded) throws Exception {

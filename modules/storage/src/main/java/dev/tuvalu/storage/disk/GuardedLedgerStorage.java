@@ -2,8 +2,12 @@ package dev.tuvalu.storage.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tuvalu.storage.proto.StorageStop;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +21,8 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.stats.StatsLogger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A bookie's ledgers, which distinguish an entry that was never stored from one that may be lost.
@@ -26,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * the entry is               its ledger was on a disk that was   the response is
  * absent                     used by this process only           "no such entry"
+ * absent                     stopped cleanly before each start   "no such entry"
  * absent                     current, and synchronized since     "no such entry"
  * absent                     current at every start              "unauthorized"
  * absent                     unproven at some start              "unauthorized"
@@ -33,8 +40,8 @@ import org.jspecify.annotations.Nullable;
  * corrupt or unreadable      any                                 an I/O error
  * </pre>
  *
- * <p>A disk that has lost its last writes looks like one that never received them, so no start leaves a proof. A
- * ledger is synchronized once this process has every entry that its other bookies have.
+ * <p>A disk that has lost its last writes looks like one that never received them, so only a clean stop leaves a
+ * proof; see {@link UncertainLedgers}. A ledger is synchronized once this process has every entry that its other bookies have.
  *
  * <p>BookKeeper has the code "unknown ledger state" for such doubt, but its client closes the connection on receiving
  * it in version 2 of the protocol. Every ledger has the same key, so "unauthorized" has no other meaning.
@@ -51,6 +58,13 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
     /** The age in milliseconds from which an entry log is compacted as soon as it has an entry of a deleted ledger. */
     public static final String MAX_GARBAGE_AGE_PROPERTY = "tuvaluMaxGarbageAgeMillis";
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(GuardedLedgerStorage.class);
+
+    public interface StopListener {
+        /** Runs once every acknowledged entry is flushed, and the bookie accepts no further one. */
+        void handleStop(StorageStop stop) throws IOException;
+    }
+
     public interface ReplayListener {
         /** Returns an ID above those of all existing ledgers, and not above that of any future one. */
         long handleReplay(long highestLedgerId) throws Exception;
@@ -60,6 +74,9 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
     private final Set<Long> unverifiedLedgerIds = ConcurrentHashMap.newKeySet();
     private final Set<Long> synchronizedLedgerIds = ConcurrentHashMap.newKeySet();
     private volatile DiskHistory history = DiskHistory.CURRENT;
+    private volatile Optional<StorageStop> previousStop = Optional.empty();
+    private volatile UncertainLedgers uncertainLedgers = new UncertainLedgers(Long.MAX_VALUE);
+    private volatile StopListener onStopped = _ -> {};
     private volatile ReplayListener onReplayed = highestLedgerId -> highestLedgerId + 1;
     private volatile Runnable beforeShutdown = () -> {};
     private volatile @Nullable VerifyingEntryLogger entryLogger;
@@ -68,9 +85,14 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
     private volatile Set<Long> openLedgerIdsAtStart = Set.of();
 
     /** Must precede the bookie's start. The callbacks run in this order after the journal's replay, before the registration. */
-    public void prepareStart(DiskHistory history, ReplayListener onReplayed, Callable<Set<Long>> readOpenLedgerIds) {
+    public void prepareStart(
+            DiskHistory history,
+            Optional<StorageStop> previousStop,
+            ReplayListener onReplayed,
+            Callable<Set<Long>> readOpenLedgerIds) {
         this.readOpenLedgerIds = readOpenLedgerIds;
         this.history = history;
+        this.previousStop = previousStop;
         this.onReplayed = onReplayed;
     }
 
@@ -95,6 +117,9 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
             getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(unverifiedLedgerIds::add);
             firstNewLedgerId =
                     onReplayed.handleReplay(unverifiedLedgerIds.stream().reduce(-1L, Math::max));
+            uncertainLedgers = previousStop.isPresent()
+                    ? UncertainLedgers.resumeAfter(previousStop.get(), readLastEntryIds(), firstNewLedgerId)
+                    : new UncertainLedgers(firstNewLedgerId);
             openLedgerIdsAtStart = readOpenLedgerIds.call();
         } catch (Exception e) {
             throw new IllegalStateException("Cannot start the ledger storage: " + e.getMessage(), e);
@@ -120,7 +145,8 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
             if (state == DiskState.OUTDATED) {
                 throw new IOException("An old disk lacks entry %d of ledger %d".formatted(entryId, ledgerId), absent);
             }
-            if (state == DiskState.UNPROVEN || (mayHaveLostEntries(ledgerId) && entryId != CURRENT_DISK_ENTRY_ID)) {
+            if (state == DiskState.UNPROVEN
+                    || (uncertainLedgers.containsLedger(ledgerId) && entryId != CURRENT_DISK_ENTRY_ID)) {
                 throw new BookieException.BookieUnauthorizedAccessException(
                         "Not an access error: a restarted node lacks entry %d of ledger %d"
                                 .formatted(entryId, ledgerId));
@@ -132,14 +158,15 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
         }
     }
 
-    /** Returns whether an earlier process may have acknowledged entries of the ledger that this one lacks. */
-    public boolean mayHaveLostEntries(long ledgerId) {
+    /** Returns whether this node may have lost or missed entries of the ledger before this process started. */
+    public boolean mayLackEntries(long ledgerId) {
         return ledgerId < firstNewLedgerId && !synchronizedLedgerIds.contains(ledgerId);
     }
 
     /** The caller has found here every entry that any bookie of the open ledger had, and all of them have responded. */
     public void markSynchronized(long ledgerId) {
         synchronizedLedgerIds.add(ledgerId);
+        uncertainLedgers.markSynchronized(ledgerId);
     }
 
     @Override
@@ -180,9 +207,33 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
         this.beforeShutdown = beforeShutdown;
     }
 
+    public void setStopListener(StopListener onStopped) {
+        this.onStopped = onStopped;
+    }
+
+    /** The bookie has closed its connections and its journal. */
     @Override
     public void shutdown() throws InterruptedException {
         beforeShutdown.run();
+        try {
+            onStopped.handleStop(uncertainLedgers.describeStop(readLastEntryIds()));
+        } catch (IOException e) {
+            LOGGER.warn("Cannot record a clean stop", e);
+        }
         super.shutdown();
+    }
+
+    /** Flushes first, so that the index has every entry. */
+    private Map<Long, Long> readLastEntryIds() throws IOException {
+        flush();
+        Map<Long, Long> lastEntryIds = new HashMap<>();
+        for (long ledgerId : getActiveLedgersInRange(0, Long.MAX_VALUE)) {
+            try {
+                lastEntryIds.put(ledgerId, getLastEntryInLedger(ledgerId));
+            } catch (Bookie.NoEntryException _) {
+                // The ledger has only a fence.
+            }
+        }
+        return lastEntryIds;
     }
 }

@@ -2,10 +2,13 @@ package dev.tuvalu.storage.zookeeper;
 
 import dev.tuvalu.storage.disk.DiskRecord;
 import dev.tuvalu.storage.disk.DurableFiles;
+import dev.tuvalu.storage.disk.MessageFiles;
 import dev.tuvalu.storage.disk.TransactionLogRepair;
+import dev.tuvalu.storage.proto.CoordinatorStop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.util.ZxidUtils;
@@ -50,6 +53,27 @@ final class CoordinatorFiles {
         }
     }
 
+    /** Returns the last clean stop, unless the history has changed since. Requires {@link #prepareHistory}. */
+    Optional<CoordinatorStop> readCleanStop() throws IOException {
+        Optional<CoordinatorStop> stop = MessageFiles.readMessage(getStopFile(), CoordinatorStop.parser());
+        return stop.isPresent() && hasData() && stop.get().getLastZxid() == StoredHistory.readLastZxid(directory)
+                ? stop
+                : Optional.empty();
+    }
+
+    /** The run has every write that it acknowledged, and can acknowledge no further one. */
+    void writeCleanStop(long runId, List<String> witnesses) throws IOException {
+        // ZooKeeper does not sync the renames of its epoch files.
+        DurableFiles.syncPath(dataDirectory);
+        MessageFiles.writeMessage(
+                getStopFile(),
+                CoordinatorStop.newBuilder()
+                        .setRunId(runId)
+                        .setLastZxid(StoredHistory.readLastZxid(directory))
+                        .addAllWitnesses(witnesses)
+                        .build());
+    }
+
     /** A server's epoch is 0 until it has been part of a quorum. */
     boolean hasData() throws IOException {
         return readEpoch() > 0;
@@ -92,6 +116,10 @@ final class CoordinatorFiles {
         } catch (NumberFormatException e) {
             throw new IOException("%s is corrupt: expected a number, got \"%s\"".formatted(getEpochFile(), text), e);
         }
+    }
+
+    private Path getStopFile() {
+        return directory.resolve("clean-stop");
     }
 
     private Path getEpochFile() {

@@ -1,9 +1,11 @@
 package dev.tuvalu.storage.zookeeper;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.common.PrivateFields;
 import dev.tuvalu.storage.disk.DiskCounter;
+import dev.tuvalu.storage.proto.PeerRuns.Runs;
 import dev.tuvalu.storage.zookeeper.VotingGuard.Report;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import javax.security.sasl.SaslException;
@@ -38,14 +41,8 @@ import org.slf4j.LoggerFactory;
  * ignore its votes, a prospective leader does not count it toward its quorum, and an established leader sends it a full
  * snapshot.
  *
- * <p>Coordinators must compare disks before they have a quorum, so reports travel as a trailer of the election
- * messages, which are authenticated and whose parser ignores trailing bytes. The trailer is big-endian:
- *
- * <pre>int32 senderId, int8 state, int64 epoch, int64 lastZxid, int64 recipientCounter, int32 magic number and version</pre>
- *
- * <p>An extension precedes it, which releases up to 0.2.0 neither send nor read:
- *
- * <pre>int64 clusterCreationMillis, int32 magic number and version</pre>
+ * <p>Reports travel in an {@link ElectionTrailer}, which is sent alone when no vote is due. An abstaining server ignores a peer
+ * until that has registered its run, so it neither follows a leader nor is promoted by peers that could forget the run.
  */
 final class GuardedQuorumPeer extends QuorumPeer {
     private static final Logger LOGGER = LoggerFactory.getLogger(GuardedQuorumPeer.class);
@@ -54,13 +51,10 @@ final class GuardedQuorumPeer extends QuorumPeer {
     private static final Duration ABSENCE_AFTER_RESIGNATION = Duration.ofMillis(1_500);
 
     private static final long ABSTAINING_ZXID = -1;
-    private static final int TRAILER_BYTES = 33;
-    private static final int TRAILER_MAGIC = 0x54564703;
-    private static final int EXTENSION_BYTES = 12;
-    private static final int EXTENSION_MAGIC = 0x54564301;
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
 
     private final VotingGuard guard;
+    private final RunRegistry runs;
     private final String metadataRoot;
     private final Runnable onSynchronized;
 
@@ -75,8 +69,10 @@ final class GuardedQuorumPeer extends QuorumPeer {
     private volatile long zxidAtStart = ABSTAINING_ZXID;
 
     /** {@code onSynchronized} runs on the peer's thread each time that it has caught up with a leader, or leads. */
-    GuardedQuorumPeer(VotingGuard guard, String metadataRoot, Runnable onSynchronized) throws SaslException {
+    GuardedQuorumPeer(VotingGuard guard, RunRegistry runs, String metadataRoot, Runnable onSynchronized)
+            throws SaslException {
         this.guard = guard;
+        this.runs = runs;
         this.metadataRoot = metadataRoot;
         this.onSynchronized = onSynchronized;
     }
@@ -129,7 +125,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
             case EMPTY -> "has an empty disk";
             case UNPROVEN -> "has a copied or torn disk";
             case OUTDATED -> "has an old disk";
-            case RESTARTED, CURRENT -> "has its own disk";
+            case RESTARTED, STOPPED, CONFIRMED, CURRENT -> "has its own disk";
             case PROMOTED -> "votes with an empty, copied or old disk";
             case SYNCHRONIZED -> getZabState() == ZabState.BROADCAST ? "" : "has its own disk";
         };
@@ -217,9 +213,28 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
     /** Returns a coordinator's {@link DiskCounter} in this server's own copy of the metadata. */
     long getRecordedCounter(long serverId) {
-        String path = DiskCounter.getMetadataPath(getNodeName(serverId));
-        DataNode znode = database.getNode(ZooKeeperMetadataStore.getZnodePath(metadataRoot, path));
+        DataNode znode = findCounter(serverId);
         return znode == null ? MetadataStore.ABSENT_VERSION : znode.stat.getVersion();
+    }
+
+    /** Returns the time of each other coordinator's last increment in this server's copy of the metadata, or 0. */
+    Map<Integer, Long> getPeerActivityMillis() {
+        return Maps.toMap(listPeerIds(), serverId -> {
+            DataNode znode = findCounter(serverId);
+            return znode == null ? 0 : znode.stat.getMtime();
+        });
+    }
+
+    private List<Integer> listPeerIds() {
+        return getView().keySet().stream()
+                .filter(serverId -> serverId != getMyId())
+                .map(Math::toIntExact)
+                .toList();
+    }
+
+    private @Nullable DataNode findCounter(long serverId) {
+        String path = DiskCounter.getMetadataPath(getNodeName(serverId));
+        return database.getNode(ZooKeeperMetadataStore.getZnodePath(metadataRoot, path));
     }
 
     /** Requires that the peer has started. */
@@ -254,7 +269,6 @@ final class GuardedQuorumPeer extends QuorumPeer {
         }
     }
 
-    @SuppressWarnings("EnumOrdinal") // The trailer's magic number changes with the enum.
     private final class ReportingConnectionManager extends QuorumCnxManager {
         ReportingConnectionManager() throws SaslException {
             super(
@@ -274,50 +288,55 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
         @Override
         public void toSend(Long recipientId, ByteBuffer message) {
-            Report report = createReport();
-            super.toSend(
-                    recipientId,
-                    ByteBuffer.allocate(message.capacity() + EXTENSION_BYTES + TRAILER_BYTES)
-                            .put(message.duplicate().clear())
-                            .putLong(report.clusterCreationMillis())
-                            .putInt(EXTENSION_MAGIC)
-                            .putInt(report.serverId())
-                            .put((byte) report.state().ordinal())
-                            .putLong(report.epoch())
-                            .putLong(report.lastZxid())
-                            .putLong(getRecordedCounter(recipientId))
-                            .putInt(TRAILER_MAGIC));
+            Runs known = runs.getRuns(Math.toIntExact(recipientId));
+            var trailer = new ElectionTrailer(
+                    createReport(),
+                    runs.getOwnRunId(),
+                    getRecordedCounter(recipientId),
+                    known.getLatestId(),
+                    known.getPreviousId());
+            super.toSend(recipientId, trailer.appendTo(message));
         }
 
         /** The guard sees each report before the election sees its vote. */
         @Override
         public @Nullable Message pollRecvQueue(long timeout, TimeUnit unit) throws InterruptedException {
             Message message = super.pollRecvQueue(timeout, unit);
-            return message != null && recordTrailer(PrivateFields.readField(message, "buffer", ByteBuffer.class))
-                    ? message
-                    : null;
+            if (message == null) {
+                return null;
+            }
+            ByteBuffer content = PrivateFields.readField(message, "buffer", ByteBuffer.class);
+            boolean isAccepted = ElectionTrailer.decodeTrailer(content)
+                    .map(this::recordTrailer)
+                    .orElse(false);
+            return isAccepted && content.capacity() > ElectionTrailer.SIZE_BYTES ? message : null;
         }
 
-        /** Returns false for a message that could make this server follow another cluster's leader, and lose its data. */
-        private boolean recordTrailer(ByteBuffer content) {
-            int position = content.capacity() - TRAILER_BYTES;
-            if (position < EXTENSION_BYTES || content.getInt(content.capacity() - Integer.BYTES) != TRAILER_MAGIC) {
+        /** Returns whether the election may see the message. Another cluster's leader would replace this server's data. */
+        private boolean recordTrailer(ElectionTrailer trailer) {
+            Report sender = trailer.sender();
+            Report self = createReport();
+            if (sender.serverId() == self.serverId()) {
                 return true;
             }
-            ByteBuffer trailer = content.slice(position, TRAILER_BYTES);
-            var peer = new Report(
-                    trailer.getInt(),
-                    VotingGuard.State.values()[trailer.get()],
-                    trailer.getLong(),
-                    trailer.getLong(),
-                    content.getInt(position - Integer.BYTES) == EXTENSION_MAGIC
-                            ? content.getLong(position - EXTENSION_BYTES)
-                            : VotingGuard.UNKNOWN_CLUSTER);
-            Report self = createReport();
-            if (peer.serverId() != self.serverId()) {
-                guard.recordReport(self, peer, trailer.getLong());
+            if (runs.registerRun(sender.serverId(), trailer.runId())) {
+                sendReport(sender.serverId());
             }
-            return self.state().mayVote() || !peer.isForeignTo(self);
+            if (trailer.recipientRunId() != runs.getOwnRunId()) {
+                return self.state().isComplete();
+            }
+            guard.recordRegistration(sender, trailer.recipientPreviousRunId());
+            guard.recordReport(self, sender, trailer.recipientCounter());
+            VotingGuard.State state = guard.getState();
+            if (state != self.state() && !state.mayVote()) {
+                listPeerIds().forEach(this::sendReport);
+            }
+            return self.state().mayVote() || !sender.isForeignTo(self);
+        }
+
+        /** ZooKeeper repeats a vote only while it receives none. */
+        private void sendReport(int recipientId) {
+            toSend((long) recipientId, ByteBuffer.allocate(0));
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.tuvalu.storage.zookeeper;
 
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.typesafe.config.ConfigException;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.common.PeriodicTask;
@@ -13,6 +14,10 @@ import dev.tuvalu.storage.disk.DiskStalls;
 import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
 import dev.tuvalu.storage.disk.ProcessRestart;
+import dev.tuvalu.storage.proto.CoordinatorStop;
+import dev.tuvalu.storage.proto.QuorumWait;
+import dev.tuvalu.storage.proto.StopClaim;
+import dev.tuvalu.storage.proto.StopConfirmation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -43,36 +48,47 @@ public final class QuorumMember {
     /** Long enough for every peer to learn whether its disk is old, and to report that. */
     private static final Duration REPORT_EXCHANGE_DURATION = Duration.ofSeconds(2);
 
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
     private static final int RETAINED_SNAPSHOT_COUNT = 3;
     private static final int PURGE_INTERVAL_HOURS = 1;
 
-    public interface CounterReader {
-        /** Returns each storage node's recorded {@link DiskCounter} by name. */
+    /** Reads the storage nodes from the metadata. */
+    public interface StorageNodeReader {
+        /** Returns each one's recorded {@link DiskCounter} by name. */
         Map<String, Long> readCounters(MetadataStore metadata) throws Exception;
+
+        /** Returns the bookie IDs of those on other machines than this coordinator. */
+        List<String> listRemoteBookieIds(MetadataStore metadata) throws Exception;
     }
 
     private final StorageSettings storage;
-    private final CounterReader storageCounters;
+    private final ServerSettings settings;
+    private final StorageNodeReader storageNodes;
     private final Path directory;
     private final FileChannel directoryLock;
     private final CoordinatorFiles files;
     private final DiskRecord record;
     private final QuorumPeerConfig configuration;
     private final VotingGuard guard;
+    private final RunRegistry runs;
     private final GuardedQuorumPeer peer;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final DiskStalls diskStalls = new DiskStalls();
     private volatile @Nullable PeriodicTask counterTask;
     private volatile @Nullable PeriodicTask stallTask;
 
+    /** The candidates for the witnesses of the next stop, which may happen without a quorum. */
+    private volatile List<String> remoteBookieIds;
+
     private volatile boolean closed;
     /** The epoch of the repair that lets this server join a quorum, until the metadata records it; otherwise 0. */
     private volatile long acceptedLossEpoch;
 
-    private QuorumMember(StorageSettings storage, ServerSettings settings, CounterReader storageCounters)
+    private QuorumMember(StorageSettings storage, ServerSettings settings, StorageNodeReader storageNodes)
             throws IOException {
-        this.storageCounters = storageCounters;
+        this.storageNodes = storageNodes;
         this.storage = storage;
+        this.settings = settings;
         int serverId = storage.coordinators().indexOf(settings.address());
         if (serverId < 0) {
             throw new ConfigException.BadValue(
@@ -104,12 +120,16 @@ public final class QuorumMember {
                             ? " is empty; set node.create_cluster=true to create a new cluster"
                             : " has lost its data; restore a backup of it"));
         }
-        peer = new GuardedQuorumPeer(guard, storage.metadataRoot(), this::handleSynchronization);
+        Optional<CoordinatorStop> stop = files.readCleanStop();
+        stop.ifPresent(guard::claimCleanStop);
+        remoteBookieIds = stop.map(CleanStopProof::listStorageWitnesses).orElse(List.of());
+        runs = new RunRegistry(directory);
+        peer = new GuardedQuorumPeer(guard, runs, storage.metadataRoot(), this::handleSynchronization);
     }
 
-    public static QuorumMember start(StorageSettings storage, ServerSettings settings, CounterReader storageCounters)
+    public static QuorumMember start(StorageSettings storage, ServerSettings settings, StorageNodeReader storageNodes)
             throws IOException {
-        QuorumMember member = new QuorumMember(storage, settings, storageCounters);
+        QuorumMember member = new QuorumMember(storage, settings, storageNodes);
         ServiceUtils.setSystemExitProcedure(status -> ProcessRestart.restartIfDiskIsFull(
                 member.directory, new IOException("ZooKeeper has stopped with status " + status)));
         member.startThread("zookeeper-server", member::runPeer);
@@ -128,6 +148,31 @@ public final class QuorumMember {
     /** See {@link GuardedQuorumPeer#describeDisk}. */
     public String describeDisk() {
         return peer.describeDisk();
+    }
+
+    public QuorumWait describeWait() {
+        String disk = describeDisk();
+        if (disk.isEmpty() || !peer.isAlive()) {
+            return QuorumWait.getDefaultInstance();
+        }
+        var wait = QuorumWait.newBuilder().setName(settings.name()).setDisk(disk);
+        if (!guard.getState().mayVote()) {
+            guard.listMissingPeers(peer.createReport())
+                    .forEach(serverId -> wait.addMissingCoordinators(
+                            storage.coordinators().get(serverId).toString()));
+        }
+        guard.getClaimedStop()
+                .ifPresent(stop -> wait.setClaim(StopClaim.newBuilder()
+                        .setStop(stop)
+                        .setRunId(runs.getOwnRunId())
+                        .setMachine(settings.machine())));
+        return wait.build();
+    }
+
+    public void recordConfirmation(StopConfirmation confirmation) {
+        if (confirmation.getRunId() == runs.getOwnRunId()) {
+            guard.recordConfirmation(confirmation.getBookieId());
+        }
     }
 
     public void resignLeadership() {
@@ -155,18 +200,33 @@ public final class QuorumMember {
         }
     }
 
-    public void close() {
+    /** Needs no quorum. Later calls wait for the first one, and do nothing. */
+    public synchronized void close() {
+        if (closed) {
+            return;
+        }
         closed = true;
         Optional.ofNullable(counterTask).ifPresent(PeriodicTask::close);
         Optional.ofNullable(stallTask).ifPresent(PeriodicTask::close);
-
-        if (peer.isAlive()) {
-            peer.shutdown();
+        try (directoryLock) {
+            if (peer.isAlive()) {
+                stopPeer();
+            }
+        } catch (IOException | RuntimeException e) {
+            LOGGER.warn("Cannot record a clean stop in {}", directory, e);
         }
-        try {
-            directoryLock.close();
-        } catch (IOException e) {
-            LOGGER.warn("Cannot unlock {}", directory, e);
+    }
+
+    private void stopPeer() throws IOException {
+        List<String> witnesses = CleanStopProof.chooseWitnesses(peer.getPeerActivityMillis(), remoteBookieIds);
+        peer.shutdown();
+        Uninterruptibles.joinUninterruptibly(peer, STOP_TIMEOUT);
+        if (peer.isAlive()) {
+            throw new IOException("ZooKeeper has not stopped within %d s".formatted(STOP_TIMEOUT.toSeconds()));
+        }
+        if (guard.getState().isComplete()) {
+            files.writeCleanStop(runs.getOwnRunId(), witnesses);
+            LOGGER.info("Stopped cleanly, with the witnesses {}", witnesses);
         }
     }
 
@@ -210,13 +270,14 @@ public final class QuorumMember {
             if (round % ROUNDS_PER_WARNING == 0 && !guard.getState().mayVote()) {
                 logMissingQuorum();
             }
-            if (guard.isPromotable(peer.createReport())) {
+            if (peer.getPeerState() == QuorumPeer.ServerState.LOOKING && guard.isPromotable(peer.createReport())) {
                 if (guard.getState() != VotingGuard.State.EMPTY
-                        && guard.getState() != VotingGuard.State.RESTARTED
+                        && !guard.getState().hasOwnDisk()
                         && storage.coordinators().size() > 1) {
                     Thread.sleep(REPORT_EXCHANGE_DURATION);
                 }
                 if (guard.promoteIfPossible(peer.createReport())) {
+                    LOGGER.info("This coordinator votes: state={}", guard.getState());
                     peer.restartElection();
                 }
             }
@@ -233,7 +294,8 @@ public final class QuorumMember {
                 counter.increment();
             });
             stallTask = PeriodicTask.start("disk-stalls", DiskStalls.POLL_INTERVAL, () -> {
-                var counters = new HashMap<>(storageCounters.readCounters(metadata));
+                remoteBookieIds = storageNodes.listRemoteBookieIds(metadata);
+                var counters = new HashMap<>(storageNodes.readCounters(metadata));
                 counters.put(DiskStalls.OWN_NAME, DiskCounter.readPossiblyStaleCounter(metadata, record.node()));
                 diskStalls.recordPoll(counters, peer.getZabState() == QuorumPeer.ZabState.BROADCAST);
             });
@@ -241,9 +303,7 @@ public final class QuorumMember {
     }
 
     private void logMissingQuorum() {
-        List<String> missingPeers = guard.listMissingPeers(peer.createReport()).stream()
-                .map(serverId -> storage.coordinators().get(serverId).toString())
-                .toList();
+        List<String> missingPeers = describeWait().getMissingCoordinatorsList();
         LOGGER.warn(
                 "No quorum yet, and this coordinator {}.{} Start every coordinator with its newest disk; if"
                         + " those disks are gone, run \"tuvalu recover\"",
@@ -268,6 +328,12 @@ public final class QuorumMember {
             case RESTARTED ->
                 LOGGER.info(
                         "This coordinator votes once it has caught up with a quorum of the others, or has compared its data with that of all others");
+            case STOPPED ->
+                LOGGER.info(
+                        "This coordinator stopped cleanly. It votes once it has caught up with a quorum of the others, or once they and its witnesses {} confirm that it has not run since",
+                        guard.getClaimedStop()
+                                .orElse(CoordinatorStop.getDefaultInstance())
+                                .getWitnessesList());
             default -> {}
         }
     }

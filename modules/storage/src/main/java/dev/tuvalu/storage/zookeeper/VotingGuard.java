@@ -3,6 +3,7 @@ package dev.tuvalu.storage.zookeeper;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import dev.tuvalu.storage.disk.DiskRecord;
+import dev.tuvalu.storage.proto.CoordinatorStop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +25,10 @@ import org.slf4j.LoggerFactory;
  * EMPTY        no data
  * UNPROVEN     files copied, unlabeled, or with a hole in their log  -> OUTDATED, like RESTARTED
  * RESTARTED    its own files, whose log may have lost its end        -> OUTDATED when a peer has a higher counter for it
+ * STOPPED      its own files, as a clean stop left them              -> OUTDATED, like RESTARTED
+ *                                                                    -> RESTARTED when all have reported without a proof
  * OUTDATED
+ * CONFIRMED    votes; from STOPPED, by a {@link CleanStopProof}                -> OUTDATED, like RESTARTED
  * CURRENT      votes; from RESTARTED
  * PROMOTED     votes; from EMPTY, UNPROVEN or OUTDATED
  * SYNCHRONIZED votes; from any state, once this process has led or followed; final
@@ -33,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * <p>When the voters are too few for a quorum and every server has reported, the abstaining servers with the newest
  * data are promoted, exactly as many as complete one. That quorum contains the newest data of all servers, which wins
  * its election. If a whole quorum is empty or outdated, a write may have been on those disks alone, and a promotion needs
- * the operator's {@link #acceptLoss}.
+ * the operator's {@link #acceptLoss}. A STOPPED server may begin to vote at any moment, so no other is promoted until it has
+ * left that state.
  *
  * <p>A log that has lost its end looks intact, and an absent server may have the only other copy of that end. No timeout
  * therefore replaces a missing report; only {@link #acceptLoss} does.
@@ -46,13 +51,25 @@ final class VotingGuard {
         EMPTY,
         UNPROVEN,
         RESTARTED,
+        STOPPED,
         OUTDATED,
+        CONFIRMED,
         CURRENT,
         PROMOTED,
         SYNCHRONIZED;
 
         boolean mayVote() {
-            return this == CURRENT || this == PROMOTED || this == SYNCHRONIZED;
+            return isComplete() || this == CURRENT || this == PROMOTED;
+        }
+
+        /** Returns whether the server is known to have every write that it has acknowledged. */
+        boolean isComplete() {
+            return this == CONFIRMED || this == SYNCHRONIZED;
+        }
+
+        /** Returns whether nothing shows that the server's files are copied, old or lost. */
+        boolean hasOwnDisk() {
+            return isComplete() || this == RESTARTED || this == STOPPED || this == CURRENT;
         }
     }
 
@@ -88,6 +105,7 @@ final class VotingGuard {
     private final Set<Integer> absentPeerIds = new HashSet<>();
     private final Stopwatch sinceLossAccepted;
     private State state;
+    private Optional<CleanStopProof> proof = Optional.empty();
 
     /** {@code hasData} is whether this server has ever been part of a quorum. */
     VotingGuard(int serverCount, Optional<DiskRecord> record, boolean hasData, boolean createCluster, Ticker ticker) {
@@ -100,6 +118,30 @@ final class VotingGuard {
         } else {
             state = record.filter(stored -> !stored.copied()).isPresent() ? State.RESTARTED : State.UNPROVEN;
         }
+    }
+
+    /** Must precede the first report. {@code stop} matches the files. */
+    synchronized void claimCleanStop(CoordinatorStop stop) {
+        if (state == State.RESTARTED) {
+            state = State.STOPPED;
+            proof = Optional.of(new CleanStopProof(serverCount, stop));
+        }
+    }
+
+    /** Returns the stop that awaits its confirmation. */
+    synchronized Optional<CoordinatorStop> getClaimedStop() {
+        return proof.filter(_ -> state == State.STOPPED).map(CleanStopProof::getStop);
+    }
+
+    /** Must precede the peer's {@link #recordReport}. It has registered this run directly after {@code previousRunId}. */
+    synchronized void recordRegistration(Report peer, long previousRunId) {
+        if (peer.state().hasOwnDisk()) {
+            proof.ifPresent(claim -> claim.recordCoordinator(peer.serverId(), previousRunId));
+        }
+    }
+
+    synchronized void recordConfirmation(String bookieId) {
+        proof.ifPresent(claim -> claim.recordStorageNode(bookieId));
     }
 
     /** Returns whether the disk's record shows that one of its counter's increments was committed. */
@@ -118,7 +160,8 @@ final class VotingGuard {
     synchronized void recordReport(Report self, Report peer, long recordedCounter) {
         peerReports.put(peer.serverId(), peer);
         absentPeerIds.remove(peer.serverId());
-        if ((state == State.RESTARTED || state == State.CURRENT || state == State.UNPROVEN)
+        if ((state.hasOwnDisk() || state == State.UNPROVEN)
+                && state != State.SYNCHRONIZED
                 && !peer.isForeignTo(self)
                 && peer.epoch() >= self.epoch()
                 && recordedCounter > diskCounter) {
@@ -130,6 +173,9 @@ final class VotingGuard {
                     recordedCounter);
             state = State.OUTDATED;
         }
+        if (peerReports.size() == serverCount - 1) {
+            withdrawUnprovenClaim();
+        }
     }
 
     /** Permits a promotion among the servers that have reported, whatever the others' disks held. */
@@ -137,6 +183,7 @@ final class VotingGuard {
         if (!sinceLossAccepted.isRunning()) {
             sinceLossAccepted.start();
         }
+        withdrawUnprovenClaim();
     }
 
     /** Makes the peer's report count only until {@link #ELECTION_TIMEOUT} after an accepted loss, unless it reports again. */
@@ -159,13 +206,16 @@ final class VotingGuard {
         List<Report> reports = List.copyOf(peerReports.values());
         return reports.stream()
                 .anyMatch(peer ->
-                        peer.isForeignTo(self) && listSameCluster(reports, peer).size() >= getQuorumSize());
+                        peer.isForeignTo(self) && listSameCluster(reports, peer).size() >= getQuorumSize(serverCount));
     }
 
     /** Returns whether this abstaining server, whose own report is {@code self}, may be promoted. */
     synchronized boolean isPromotable(Report self) {
         if (state.mayVote()) {
             return false;
+        }
+        if (state == State.STOPPED) {
+            return proof.orElseThrow().isComplete();
         }
         List<Report> reports = new ArrayList<>(peerReports.values());
         boolean hasTimedOut = sinceLossAccepted.elapsed().compareTo(ELECTION_TIMEOUT) >= 0;
@@ -178,14 +228,16 @@ final class VotingGuard {
         if (namesSeveralClusters(reports)) {
             reports = listSameCluster(reports, self);
         }
-        int quorumSize = getQuorumSize();
+        int quorumSize = getQuorumSize(serverCount);
         if (reports.size() < quorumSize) {
             return false;
         }
         long usableCount = reports.stream()
                 .filter(report -> report.state() != State.EMPTY && report.state() != State.OUTDATED)
                 .count();
-        if (!sinceLossAccepted.isRunning() && (!hasAllReports || serverCount - usableCount >= quorumSize)) {
+        boolean hasOpenClaim = reports.stream().anyMatch(report -> report.state() == State.STOPPED);
+        if (!sinceLossAccepted.isRunning()
+                && (!hasAllReports || hasOpenClaim || serverCount - usableCount >= quorumSize)) {
             return false;
         }
         if (state == State.RESTARTED && hasTimedOut) {
@@ -205,7 +257,11 @@ final class VotingGuard {
         if (!isPromotable(self)) {
             return false;
         }
-        state = state == State.RESTARTED ? State.CURRENT : State.PROMOTED;
+        state = switch (state) {
+            case STOPPED -> State.CONFIRMED;
+            case RESTARTED -> State.CURRENT;
+            default -> State.PROMOTED;
+        };
         return true;
     }
 
@@ -213,8 +269,14 @@ final class VotingGuard {
         state = State.SYNCHRONIZED;
     }
 
-    private int getQuorumSize() {
+    static int getQuorumSize(int serverCount) {
         return serverCount / 2 + 1;
+    }
+
+    private void withdrawUnprovenClaim() {
+        if (state == State.STOPPED && !proof.orElseThrow().isComplete()) {
+            state = State.RESTARTED;
+        }
     }
 
     private static boolean namesSeveralClusters(List<Report> reports) {

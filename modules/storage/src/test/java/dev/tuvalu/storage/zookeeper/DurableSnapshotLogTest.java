@@ -35,7 +35,10 @@ class DurableSnapshotLogTest {
     @BeforeEach
     void openFilesAsTheServerDoes() throws IOException {
         var peer = new GuardedQuorumPeer(
-                new VotingGuard(1, Optional.empty(), false, true, Ticker.systemTicker()), "/tuvalu", () -> {});
+                new VotingGuard(1, Optional.empty(), false, true, Ticker.systemTicker()),
+                new RunRegistry(directory),
+                "/tuvalu",
+                () -> {});
         peer.setTxnFactory(new FileTxnSnapLog(directory.toFile(), directory.toFile()));
         files = peer.getTxnFactory();
     }

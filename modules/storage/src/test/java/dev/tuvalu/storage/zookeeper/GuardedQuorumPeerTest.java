@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import dev.tuvalu.storage.disk.DiskRecord;
+import java.nio.file.Path;
 import java.util.Optional;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class GuardedQuorumPeerTest {
+    @TempDir
+    private Path directory;
+
     @Test
     void identifiesTheClusterOfADiskWithAnotherMetadataRoot() throws Exception {
         var record = DiskRecord.createInitial("coordinator-0", "").withProgress(10, false);
         var guard = new VotingGuard(3, Optional.of(record), true, false, Ticker.systemTicker());
-        var peer = new GuardedQuorumPeer(guard, "/tuvalu", () -> {});
+        var peer = new GuardedQuorumPeer(guard, new RunRegistry(directory), "/tuvalu", () -> {});
         var database = new ZKDatabase(null);
         peer.setZKDatabase(database);
         assertThat(peer.identifyCluster()).isEqualTo(VotingGuard.UNKNOWN_CLUSTER);
@@ -30,7 +35,7 @@ class GuardedQuorumPeerTest {
     @Test
     void describesItsDiskAgainAfterItHasLostItsQuorum() throws Exception {
         var guard = new VotingGuard(3, Optional.empty(), false, false, Ticker.systemTicker());
-        var peer = new GuardedQuorumPeer(guard, "/tuvalu", () -> {});
+        var peer = new GuardedQuorumPeer(guard, new RunRegistry(directory), "/tuvalu", () -> {});
         peer.setZabState(QuorumPeer.ZabState.BROADCAST);
         assertThat(peer.describeDisk()).isEmpty();
 
@@ -42,7 +47,7 @@ class GuardedQuorumPeerTest {
     @Test
     void nullVoteOfACancelledElectionKeepsTheCurrentVote() throws Exception {
         var guard = new VotingGuard(3, Optional.empty(), false, false, Ticker.systemTicker());
-        var peer = new GuardedQuorumPeer(guard, "/tuvalu", () -> {});
+        var peer = new GuardedQuorumPeer(guard, new RunRegistry(directory), "/tuvalu", () -> {});
         var vote = new Vote(0, 5, 1);
         peer.setCurrentVote(vote);
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import dev.tuvalu.storage.disk.DiskHistory;
 import dev.tuvalu.storage.disk.DiskRecord;
+import dev.tuvalu.storage.proto.CoordinatorStop;
 import dev.tuvalu.storage.zookeeper.VotingGuard.Report;
 import dev.tuvalu.storage.zookeeper.VotingGuard.State;
 import java.time.Duration;
@@ -20,6 +21,10 @@ class VotingGuardTest {
     private static final long COUNTER = 10;
     private static final long CLUSTER = 1_000;
     private static final long OTHER_CLUSTER = 2_000;
+    private static final CoordinatorStop STOP = CoordinatorStop.newBuilder()
+            .setRunId(7)
+            .addWitnesses("coordinator-1")
+            .build();
     private static final List<State> DISK_STATES =
             List.of(State.EMPTY, State.UNPROVEN, State.RESTARTED, State.OUTDATED);
 
@@ -119,6 +124,49 @@ class VotingGuardTest {
             guard.recordReport(self, stoppedPeer, COUNTER);
             assertThat(guard.isPromotable(self)).isFalse();
         }
+    }
+
+    @Test
+    void cleanStopCountsOnlyOnItsOwnDiskAndWithAWitnessOnItsOwnDisk() {
+        for (State ownState : List.of(State.RESTARTED, State.UNPROVEN)) {
+            for (State witnessState : DISK_STATES) {
+                VotingGuard guard = createGuard(ownState);
+                guard.claimCleanStop(STOP);
+                var self = createReport(0, guard.getState(), 1, 5);
+                var witness = createReport(1, witnessState, 1, 5);
+                guard.recordRegistration(witness, STOP.getRunId());
+                guard.recordReport(self, witness, COUNTER);
+
+                assertThat(guard.promoteIfPossible(self))
+                        .as("ownState=%s, witnessState=%s", ownState, witnessState)
+                        .isEqualTo(ownState == State.RESTARTED && witnessState == State.RESTARTED);
+            }
+        }
+    }
+
+    @Test
+    void unconfirmedStopCountsAsARestartOnceAllHaveReported() {
+        VotingGuard guard = createGuard(State.RESTARTED);
+        guard.claimCleanStop(STOP);
+        var self = createReport(0, State.STOPPED, 1, 5);
+        guard.recordReport(self, createReport(1, State.EMPTY, 0, 0), -1);
+        assertThat(guard.getState()).isEqualTo(State.STOPPED);
+        guard.recordReport(self, createReport(2, State.RESTARTED, 1, 5), COUNTER);
+        assertThat(guard.getState()).isEqualTo(State.RESTARTED);
+    }
+
+    /** With the lagging server's vote, this one could elect itself without the newest data. */
+    @Test
+    void crashedServerIsNotPromotedBesideAStopThatMayBeConfirmed() {
+        VotingGuard guard = createGuard(State.RESTARTED);
+        var self = createReport(0, State.RESTARTED, 1, 5);
+        guard.recordReport(self, createReport(1, State.RESTARTED, 1, 6), COUNTER);
+        guard.recordReport(self, createReport(2, State.STOPPED, 1, 4), COUNTER);
+        assertThat(guard.isPromotable(self)).isFalse();
+        guard.recordReport(self, createReport(2, State.CONFIRMED, 1, 4), COUNTER);
+        assertThat(guard.isPromotable(self)).isFalse();
+        guard.recordReport(self, createReport(2, State.RESTARTED, 1, 4), COUNTER);
+        assertThat(guard.isPromotable(self)).isTrue();
     }
 
     @Test
