@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
+import dev.tuvalu.storage.disk.DiskRecord;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,7 +53,7 @@ class StorageCleanStopIT extends StorageNodeFixture {
         coordinator.stop();
         first.stop();
         second.stop();
-        assertThat(List.of(first.readLog(), second.readLog())).allMatch(log -> log.contains("Stopped cleanly"));
+        assertThat(List.of(first.readDiskRecord(), second.readDiskRecord())).allMatch(DiskRecord::stopped);
         coordinator.start();
         first.start();
         second.start().waitUntilReady();
@@ -75,13 +76,7 @@ class StorageCleanStopIT extends StorageNodeFixture {
     /** Entries 100 to 199 are on two nodes. One is down, and the other returns to a clean stop before them. */
     @Test
     void snapshotOfACleanStopCannotShortenALedger() throws Exception {
-        first.stop();
-        first.backUpDisk();
-        first.start().waitUntilReady();
-        second.stop();
-        appendEntries(writer, 100, 200);
-        absent.kill();
-        first.stop();
+        appendAfterBackup();
         first.restoreBackupAsSnapshot();
         first.start();
         second.start().waitUntilReady();
@@ -96,13 +91,7 @@ class StorageCleanStopIT extends StorageNodeFixture {
     /** The disk has the latest record and clean stop, but the journal and the ledgers from before entry 100. */
     @Test
     void entriesThatAreLostAfterACleanStopCannotShortenALedger() throws Exception {
-        first.stop();
-        first.backUpDisk();
-        first.start().waitUntilReady();
-        second.stop();
-        appendEntries(writer, 100, 200);
-        absent.kill();
-        first.stop();
+        appendAfterBackup();
         Path directory = first.getDataDirectory().resolve("bookie");
         for (String name : List.of("journal", "ledgers")) {
             NodeProcess.runCommand("rm", "-r", directory.resolve(name).toString());
@@ -116,6 +105,20 @@ class StorageCleanStopIT extends StorageNodeFixture {
 
         cluster.startAll();
         assertRecoversEntries(ledgers, writer.getLedgerId(), 200);
+    }
+
+    /** Backs up a clean stop of the first node, and leaves entries 100 to 199 only on it and the absent one. All three are then down. */
+    private void appendAfterBackup() throws Exception {
+        first.stop();
+        first.backUpDisk();
+        first.start().waitUntilReady();
+        // The writer must have seen the registration, or it would replace the node.
+        first.waitForCounterIncrement();
+        first.waitForCounterIncrement();
+        second.stop();
+        appendEntries(writer, 100, 200);
+        absent.kill();
+        first.stop();
     }
 
     private void assertRecoveryWaits(String expectedText) {
