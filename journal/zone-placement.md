@@ -47,6 +47,14 @@ observers 1, 2 and 1 over the own and the other zones excludes both. No limit ha
 In `ZoneLossTest`, with two seeds, the longest acknowledgement was 259 ms and the longest time to visibility 283 ms, and no survivor became slow. The simulator's metadata
 store has no election, so a real loss of ZooKeeper's leader takes longer.
 
+Two runs of real processes lost the controller's zone for 30 s, at 2,000 events/s and 100 scores/s from a client that preferred that zone. The machine had 5 to 10 runnable
+threads per core, so the tails are upper bounds. No call failed, and no survivor became slow.
+
+| Fault | New controller | Longest acknowledgement | Worst freshness | Scoring p99 of the worst 10 s |
+|---|---|---|---|---|
+| SIGKILL, with ZooKeeper's leader | 0.85 s | 1.26 s | 1.17 s | 46 ms |
+| SIGSTOP, with `serving.copies = 3` | 0.55 s | 0.82 s | 0.96 s | 54 ms, with the generator 26 ms late |
+
 ## Client
 
 Comparing costs alone does not work: the latency estimate of an unused replica decays to zero, so each of 40 remote replicas would attract about one call per second.
