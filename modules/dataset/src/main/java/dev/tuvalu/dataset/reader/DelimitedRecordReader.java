@@ -2,6 +2,7 @@ package dev.tuvalu.dataset.reader;
 
 import static dev.tuvalu.api.ErrorMessages.quoteValue;
 
+import com.google.common.collect.Iterables;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
@@ -72,7 +73,7 @@ final class DelimitedRecordReader implements RecordReader {
         this.type = type;
         this.notices = notices;
         lineNumber = header.lineNumber();
-        columnNames = header.names();
+        columnNames = List.copyOf(header.names());
         positions = type.getColumns()
                 .findPositions(header.names(), lineNumber == 0 ? "--header" : describeLine() + ": the header");
         for (lineNumber = 1; lineNumber < header.lineNumber(); lineNumber++) {
@@ -175,7 +176,7 @@ final class DelimitedRecordReader implements RecordReader {
                 notices.recordOccurrence("further headers, which reorder the columns below them", this::describeLine);
             }
             positions = newPositions;
-            columnNames = values;
+            columnNames = List.copyOf(values);
         }
         minFieldCount = Integer.MAX_VALUE;
         paddedLineNumber = 0;
@@ -185,7 +186,7 @@ final class DelimitedRecordReader implements RecordReader {
     /** Returns the used columns that the current values do not name, or null if they name too few to be a header. */
     private @Nullable List<String> findAbsentNames() {
         Columns columns = type.getColumns();
-        int namedCount = countColumnNames(values);
+        int namedCount = hasSeveralTexts() ? countColumnNames(values) : 0;
         if (namedCount < 2 && !isRenamedHeader()) {
             return null;
         }
@@ -211,7 +212,7 @@ final class DelimitedRecordReader implements RecordReader {
      * date, and no value that an earlier record has in the same column.
      */
     private boolean isRenamedHeader() {
-        if (values.stream().anyMatch(DelimitedRecordReader::isNumber)) {
+        if (Iterables.any(values, DelimitedRecordReader::isNumber)) {
             hasNumericColumns = hasNumericColumns
                     || values.stream().filter(DelimitedRecordReader::isNumber).count() > 1;
             return false;
@@ -265,6 +266,15 @@ final class DelimitedRecordReader implements RecordReader {
 
     private static boolean isNumber(String value) {
         return DecimalNumbers.parseShortInteger(value) >= 0 || DecimalNumbers.isNumber(value.strip());
+    }
+
+    /** Most records have at most one value that is not an integer, and so cannot name two columns. */
+    private boolean hasSeveralTexts() {
+        int textCount = 0;
+        for (int position = 0; position < values.size() && textCount < 2; position++) {
+            textCount += DecimalNumbers.parseShortInteger(values.get(position)) < 0 ? 1 : 0;
+        }
+        return textCount == 2;
     }
 
     /** Returns the number of distinct used columns that {@code texts} name. */
