@@ -1,5 +1,7 @@
 # Replaying a file exactly once
 
+[Source offsets](replay-as-sources.md) have replaced this design.
+
 A replay that is interrupted and started again must count each event once, while equal events at different positions
 must all count. Ingest already discards a batch whose ID and events it has seen, so the question is the batch ID.
 

@@ -9,6 +9,7 @@ import dev.tuvalu.dataset.sort.SortedEvents;
 import dev.tuvalu.loadgen.audit.Visibility;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
 import dev.tuvalu.replay.FileReplayer;
+import dev.tuvalu.replay.LegacyReplays;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,8 +56,16 @@ final class ReplayCommand extends Subcommand {
                     "%s: expected a regular file, because a repeated replay must read the same events",
                     file);
         }
-        try (GrpcConnection connection = cluster.resolveEndpoint().openConnection();
-                SortedEvents history = input.loadEvents(files, EventSchema.fromTopology(connection.getTopology()))) {
+        try (GrpcConnection connection = cluster.resolveEndpoint().openConnection()) {
+            LegacyReplays.checkNotReplayed(
+                    LegacyReplays.getStateDirectory(), connection.getTopology().getClusterId(), files, replayId);
+            replayFiles(files, connection);
+        }
+        return ExitCode.OK;
+    }
+
+    private void replayFiles(List<Path> files, GrpcConnection connection) throws IOException {
+        try (SortedEvents history = input.loadEvents(files, EventSchema.fromTopology(connection.getTopology()))) {
             var sender = new ReplaySender(
                     connection::listSources, connection::sendBatch, input::printNotice, Ticker.systemTicker());
             FileReplayer.Result result = FileReplayer.replayEvents(
@@ -64,7 +73,6 @@ final class ReplayCommand extends Subcommand {
             new Visibility(connection).waitForAcknowledgedEvents(VISIBILITY_TIMEOUT);
             printResult(result, history.getSummary());
         }
-        return ExitCode.OK;
     }
 
     private void printResult(FileReplayer.Result result, SortedEvents.Summary summary) {
