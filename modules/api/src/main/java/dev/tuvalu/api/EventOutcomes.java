@@ -10,8 +10,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Collects the action or the labels, and the weight, of each event of a {@link SendEventsRequest}. Not thread-safe. */
+/** Collects the action or the labels, the weight and the skip flag of each event of a {@link SendEventsRequest}. Not thread-safe. */
 public final class EventOutcomes {
     /** The value in a {@link LabelColumn} of an event without that label. */
     public static final byte OMITTED_LABEL = 2;
@@ -22,6 +23,9 @@ public final class EventOutcomes {
     private final List<String> actionNames = new ArrayList<>();
     private final ByteString.Output actions = ByteString.newOutput();
     private final Map<String, ByteString.Output> labels = new LinkedHashMap<>();
+
+    /** In the encoding of a {@link LabelColumn}. Empty while no event has the flag. */
+    private final ByteString.Output skips = ByteString.newOutput();
 
     /** Empty while every weight is 1. */
     private final List<Float> weights = new ArrayList<>();
@@ -59,6 +63,13 @@ public final class EventOutcomes {
                 .write(positive ? 1 : 0);
     }
 
+    /** States whether the event that the next {@link #finishEvent} completes is a skip. Null leaves that to its labels. */
+    public void addSkipFlag(@Nullable Boolean skip) {
+        if (skip != null) {
+            padLabels(skips).write(skip ? 1 : 0);
+        }
+    }
+
     /** Completes an event with a result of {@link #addActionName}. */
     public void finishEvent(int actionIndex, float weight) {
         actions.write(actionIndex);
@@ -82,7 +93,7 @@ public final class EventOutcomes {
         labels.forEach((objective, values) -> request.addLabels(LabelColumn.newBuilder()
                 .setObjective(objective)
                 .setValues(padLabels(values).toByteString())));
-        return request;
+        return skips.size() == 0 ? request : request.setSkips(padLabels(skips).toByteString());
     }
 
     private ByteString.Output padLabels(ByteString.Output values) {

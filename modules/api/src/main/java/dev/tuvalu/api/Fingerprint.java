@@ -30,6 +30,7 @@ import java.util.List;
  * tag 8  one per column of tag 2 with an ID count other than 1: int32 name length, name, int32 counts
  * tag 9  one per objective that has a label, by ascending name: int32 name length, name, uint8 values
  * tag 10 if a weight is not 1: float32 weights
+ * tag 11 if an event has a skip flag: the uint8 values of skips
  * tag 64 only in a row operation, which has no other section but tag 1: the serialized RowOperation
  * tag 65 the name of the source, for a batch that has one; it has no other section
  * tag 66 only in an update of sources, which has no other section but tag 1: the serialized UpdateSourcesRequest
@@ -47,6 +48,7 @@ public record Fingerprint(long high, long low) {
     private static final byte ID_COUNTS_TAG = 8;
     private static final byte LABELS_TAG = 9;
     private static final byte WEIGHTS_TAG = 10;
+    private static final byte SKIPS_TAG = 11;
     private static final byte OPERATION_TAG = 64;
     private static final byte SOURCE_TAG = 65;
     private static final byte SOURCE_UPDATE_TAG = 66;
@@ -66,6 +68,10 @@ public record Fingerprint(long high, long low) {
                 .sorted(Comparator.comparing(LabelColumn::getObjective))
                 .forEachOrdered(labels -> hashLabels(hasher, labels));
         hashWeights(hasher, request.getWeightsList());
+        byte[] skips = request.getSkips().toByteArray();
+        if (hasValue(skips)) {
+            hashSection(hasher, SKIPS_TAG, skips);
+        }
         return finishHash(hasher);
     }
 
@@ -114,7 +120,7 @@ public record Fingerprint(long high, long low) {
 
     private static void hashLabels(Hasher hasher, LabelColumn labels) {
         byte[] values = labels.getValues().toByteArray();
-        if (Bytes.contains(values, (byte) 0) || Bytes.contains(values, (byte) 1)) {
+        if (hasValue(values)) {
             hashSection(
                     hasher,
                     LABELS_TAG,
@@ -122,6 +128,10 @@ public record Fingerprint(long high, long low) {
                             .put(values)
                             .array());
         }
+    }
+
+    private static boolean hasValue(byte[] labels) {
+        return Bytes.contains(labels, (byte) 0) || Bytes.contains(labels, (byte) 1);
     }
 
     private static void hashWeights(Hasher hasher, List<Float> weights) {

@@ -63,7 +63,7 @@ class FingerprintTest {
     }
 
     @Test
-    void distinguishesListBoundariesLabelsAndWeights() {
+    void distinguishesListBoundariesLabelsWeightsAndSkipFlags() {
         SendEventsRequest.Builder otherBoundaries = createLabeledBatch();
         otherBoundaries.getColumnsBuilder(0).setIdCounts(0, 1).setIdCounts(1, 0);
 
@@ -71,6 +71,8 @@ class FingerprintTest {
                                 createLabeledBatch(),
                                 otherBoundaries,
                                 createLabeledBatch().clearWeights(),
+                                createLabeledBatch().setSkips(ByteString.copyFrom(new byte[] {0, 2})),
+                                createLabeledBatch().setSkips(ByteString.copyFrom(new byte[] {1, 2})),
                                 createLabeledBatch().setLabels(0, createLabels("like", 0, 1)),
                                 createLabeledBatch().setLabels(0, createLabels("finish", 1, 0)))
                         .map(batch -> Fingerprint.compute(batch.build())))
@@ -84,6 +86,7 @@ class FingerprintTest {
                 .addColumns(
                         Column.newBuilder().setFeature("tags").addIdCounts(0).addIdCounts(0))
                 .addLabels(createLabels("like", 2, 2))
+                .setSkips(ByteString.copyFrom(new byte[] {2, 2}))
                 .addWeights(1)
                 .addWeights(1)
                 .build();

@@ -30,7 +30,7 @@ class FileOptions {
             names = "--column",
             paramLabel = "FIELD=NAME",
             description =
-                    "The file's column for a field; repeatable. For events, \"timestamp_ms=\" ignores timestamps, and \"weight=\" weights.")
+                    "The file's column for a field; repeatable. For events, \"timestamp_ms=\" ignores timestamps, \"weight=\" weights, and \"skip=\" skip flags.")
     private Map<String, String> columnNames = new LinkedHashMap<>();
 
     @Option(

@@ -31,15 +31,22 @@ final class BatchFilter {
                 .addAllActionNames(names)
                 .setActions(actions.toByteString());
         batch.getColumnsList().forEach(column -> selected.addColumns(selectIds(column, events)));
-        batch.getLabelsList().forEach(labels -> {
-            ByteString.Output values = ByteString.newOutput();
-            events.stream().forEach(event -> values.write(labels.getValues().byteAt(event)));
-            selected.addLabels(labels.toBuilder().setValues(values.toByteString()));
-        });
+        batch.getLabelsList()
+                .forEach(labels ->
+                        selected.addLabels(labels.toBuilder().setValues(selectBytes(labels.getValues(), events))));
+        if (!batch.getSkips().isEmpty()) {
+            selected.setSkips(selectBytes(batch.getSkips(), events));
+        }
         if (batch.getWeightsCount() > 0) {
             events.stream().forEach(event -> selected.addWeights(batch.getWeights(event)));
         }
         return selected.build();
+    }
+
+    private static ByteString selectBytes(ByteString values, BitSet events) {
+        ByteString.Output selected = ByteString.newOutput();
+        events.stream().forEach(event -> selected.write(values.byteAt(event)));
+        return selected.toByteString();
     }
 
     private static Column.Builder selectIds(Column column, BitSet events) {

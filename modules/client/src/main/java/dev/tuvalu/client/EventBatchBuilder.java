@@ -30,6 +30,7 @@ public final class EventBatchBuilder {
         int actionIndex = outcomes.addActionName(event.action());
         columns.addRow(event.values());
         event.labels().forEach(outcomes::addLabel);
+        outcomes.addSkipFlag(event.skip());
         outcomes.finishEvent(actionIndex, event.weight());
         return this;
     }

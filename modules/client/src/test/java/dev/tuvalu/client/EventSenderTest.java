@@ -117,7 +117,9 @@ class EventSenderTest {
         changeActions("view", "share");
         var first = new LabeledEvent(
                 new FeatureValues().setIds("user", 1).setIds("clip", 10).setStringIds("device", "a"), "share");
-        var second = new LabeledEvent(new FeatureValues().setIds("user", 2).setIds("clip", 20), "view").withWeight(3);
+        var second = new LabeledEvent(new FeatureValues().setIds("user", 2).setIds("clip", 20), "view")
+                .withSkip(true)
+                .withWeight(3);
         var third = new LabeledEvent(
                 new FeatureValues().setIds("user", 3).setIds("clip", 30).setStringIds("device", "c"), "view");
         List<String> features = List.of("user", "clip", "device");
@@ -130,6 +132,7 @@ class EventSenderTest {
 
             assertThat(tokens).map(CompletableFuture::isCompletedExceptionally).containsExactly(true, false, false);
             SendEventsRequest saved = ingest.batches.getFirst();
+            assertThat(saved.getSkips().toByteArray()).containsExactly(1, 2);
             assertThat(saved)
                     .isEqualTo(new EventBatchBuilder(features)
                             .addEvent(second)

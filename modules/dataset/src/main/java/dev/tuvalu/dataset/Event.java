@@ -4,24 +4,47 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.tuvalu.core.data.EventBatch;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One row of the input that is valid, except perhaps for its action. Its encoding is private to the temporary files of one process. */
 public final class Event {
     private static final int OVERHEAD_BYTES = 120;
 
+    // The low bits of an encoded event's header, above which is the length of idCounts.
+    private static final int HAS_WEIGHT = 1;
+    private static final int HAS_SKIP = 2;
+    private static final int FLAG_COUNT = 2;
+
     /**
      * The labels of an event. In a mask, bit {@code i} stands for objective {@code i}.
      *
      * @param actionIndex an index into {@link EventSchema#getActionNames}, {@link #NO_ACTION} or {@link #UNKNOWN_ACTION}
      * @param actionHash identifies the action as the row states it, whichever actions the schema has; 0 without an action
+     * @param skip null if the row has no skip flag
      */
-    public record Outcome(int actionIndex, int actionHash, int positiveMask, int omittedMask, float weight) {
+    public record Outcome(
+            int actionIndex,
+            int actionHash,
+            int positiveMask,
+            int omittedMask,
+            float weight,
+            @Nullable Boolean skip) {
         /** The row has labels instead. */
         public static final int NO_ACTION = -1;
 
         /** The schema lacks the row's action. */
         public static final int UNKNOWN_ACTION = -2;
+
+        public Outcome(int actionIndex, int actionHash, int positiveMask, int omittedMask, float weight) {
+            this(actionIndex, actionHash, positiveMask, omittedMask, weight, null);
+        }
+
+        public Outcome withSkip(@Nullable Boolean newSkip) {
+            return Objects.equals(newSkip, skip)
+                    ? this
+                    : new Outcome(actionIndex, actionHash, positiveMask, omittedMask, weight, newSkip);
+        }
 
         public boolean hasAction() {
             return actionIndex != NO_ACTION;
@@ -82,6 +105,9 @@ public final class Event {
             }
         }
         batch.finishEvent(outcome.positiveMask, outcome.omittedMask, outcome.weight);
+        if (outcome.skip != null) {
+            batch.getEventLabels().setSkipFlag(batch.getSize() - 1, outcome.skip);
+        }
     }
 
     public EventTimestamp getTimestamp() {
@@ -104,7 +130,9 @@ public final class Event {
             output.writeUInt64NoTag(id);
         }
         // The defaults, which most inputs have, take one byte.
-        output.writeUInt32NoTag((idCounts == null ? 0 : idCounts.length << 1) | (outcome.weight == 1 ? 0 : 1));
+        output.writeUInt32NoTag((idCounts == null ? 0 : idCounts.length << FLAG_COUNT)
+                | (outcome.weight == 1 ? 0 : HAS_WEIGHT)
+                | (outcome.skip == null ? 0 : HAS_SKIP));
         for (int feature = 0; idCounts != null && feature < idCounts.length; feature++) {
             output.writeUInt32NoTag(idCounts[feature]);
         }
@@ -114,6 +142,9 @@ public final class Event {
         output.writeUInt32NoTag(outcome.omittedMask);
         if (outcome.weight != 1) {
             output.writeFloatNoTag(outcome.weight);
+        }
+        if (outcome.skip != null) {
+            output.writeBoolNoTag(outcome.skip);
         }
     }
 
@@ -125,7 +156,7 @@ public final class Event {
             ids[index] = input.readUInt64();
         }
         int header = input.readUInt32();
-        int[] idCounts = header >> 1 == 0 ? null : new int[header >> 1];
+        int[] idCounts = header >> FLAG_COUNT == 0 ? null : new int[header >> FLAG_COUNT];
         for (int feature = 0; idCounts != null && feature < idCounts.length; feature++) {
             idCounts[feature] = input.readUInt32();
         }
@@ -134,7 +165,8 @@ public final class Event {
                 input.readFixed32(),
                 input.readUInt32(),
                 input.readUInt32(),
-                (header & 1) == 0 ? 1 : input.readFloat());
+                (header & HAS_WEIGHT) == 0 ? 1 : input.readFloat(),
+                (header & HAS_SKIP) == 0 ? null : input.readBool());
         return new Event(rowNumber, timestamp, ids, idCounts, outcome);
     }
 }

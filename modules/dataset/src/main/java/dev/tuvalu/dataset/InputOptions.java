@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The user's description of the input.
  *
- * @param columnNames the input's column for a field; an empty name for {@code weight} or {@code timestamp_ms} ignores it
+ * @param columnNames the input's column for a field; an empty name for {@code weight}, {@code skip} or {@code timestamp_ms} ignores it
  * @param header the columns of delimited files that have no header; empty if they have one
  * @param quoting whether a double quote in a delimited file can enclose a value
  * @param skipInvalid whether an invalid row is counted instead of refused

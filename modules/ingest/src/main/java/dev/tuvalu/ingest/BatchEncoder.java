@@ -43,6 +43,7 @@ public final class BatchEncoder {
         var batch = StoredBatch.newBuilder()
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
+                .setSkips(request.getSkips())
                 .setIds(encodeIds(columns))
                 .setIdCounts(encodeIdCounts(schema, columns, EventOutcomes.countEvents(request)))
                 .setWeights(encodeWeights(request));

@@ -45,6 +45,7 @@ final class EventEncoder {
         }
         String action =
                 outcome.hasAction() ? schema.getActionNames().get(outcome.actionIndex()) : EventOutcomes.NO_ACTION;
+        outcomes.addSkipFlag(outcome.skip());
         outcomes.finishEvent(outcomes.addActionName(action), outcome.weight());
     }
 }

@@ -158,6 +158,9 @@ record ReplayIdentity(
             } else {
                 hasher.putInt(outcome.positiveMask()).putInt(outcome.omittedMask());
             }
+            if (outcome.skip() != null) {
+                hasher.putBoolean(outcome.skip());
+            }
             return hasher.putFloat(outcome.weight()).hash().asBytes();
         }
     }

@@ -69,6 +69,34 @@ class FeatureColumnsTest {
     }
 
     @Test
+    void readsSkipFlagsUnlessTheirColumnIsIgnored() throws IOException {
+        String csv = "user,tags,action,skip\na,1,view,TRUE\nb,2,skip,\nc,3,skip,0\n";
+
+        SendEventsRequest batch = replayFile(csv, Map.of());
+        SendEventsRequest ignored = replayFile(csv, Map.of("skip", ""));
+
+        assertThat(batch.getSkips().toByteArray()).containsExactly(1, 2, 0);
+        assertThat(ignored.getSkips()).isEmpty();
+        assertThat(ignored.getSource().getName()).isNotEqualTo(batch.getSource().getName());
+        assertThatIOException()
+                .isThrownBy(() -> replayFile(csv.replace("TRUE", "4.5"), Map.of()))
+                .withMessageContaining("(skip): \"4.5\" is not 0, 1, false or true; --column skip= ignores the column");
+    }
+
+    @Test
+    void columnOfAnObjectiveNamedSkipHasOnlyLabels() throws IOException {
+        Path file = Files.writeString(directory.resolve("events"), "user,clip,author,category,skip\n1,2,3,4,1");
+        var outcomes = new ArrayList<Event.Outcome>();
+
+        try (var history = loadFile(file, TestSchemas.parseSchema("model.objectives = [like, skip]"), Map.of())) {
+            history.forEachEvent("Reading", event -> outcomes.add(event.getOutcome()));
+        }
+
+        assertThat(outcomes.getFirst().positiveMask()).isEqualTo(2);
+        assertThat(outcomes.getFirst().skip()).isNull();
+    }
+
+    @Test
     void reportsAbsentColumnsAndIgnoresWeightsOnRequest() throws IOException {
         SendEventsRequest batch =
                 replayFile("user,tags,done,weight\na,1,0,heavy\nb,2,1,3\n", Map.of("finish", "done", "weight", ""));

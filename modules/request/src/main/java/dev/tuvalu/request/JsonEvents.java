@@ -42,8 +42,8 @@ final class JsonEvents {
     /** Returns the features, then the other fields whose names no feature has. */
     static List<String> listFieldNames(Schema schema) {
         List<String> otherNames = schema.objectives().isEmpty()
-                ? List.of("action", "timestamp_ms", "weight")
-                : List.of("action", "labels", "timestamp_ms", "weight");
+                ? List.of("action", "skip", "timestamp_ms", "weight")
+                : List.of("action", "labels", "skip", "timestamp_ms", "weight");
         return JsonRequests.listFieldNames(schema.features(), otherNames);
     }
 
@@ -76,6 +76,7 @@ final class JsonEvents {
         switch (fieldNames.get(field)) {
             case "action" -> readAction(reader);
             case "labels" -> reader.readObject(labelFields, objective -> readLabel(reader, objective));
+            case "skip" -> outcomes.addSkipFlag(reader.readLabel());
             case "weight" -> weight = reader.readWeight();
             // The objects of event files have a timestamp, but events train in order of arrival.
             default -> reader.skipScalar();

@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Checks the actions, labels and weights of a batch. Thread-safe.
+ * Checks the actions, labels, weights and skip flags of a batch. Thread-safe.
  *
  * @param actionNames absent if any name passes
  */
@@ -31,6 +31,9 @@ record OutcomeValidator(List<String> objectives, Optional<Set<String>> actionNam
             validateLabels(labels, hasLabel);
         }
         validateActions(request.getActionNamesList(), request.getActions(), hasLabel);
+        if (!request.getSkips().isEmpty()) {
+            validateBinaryValues("skips", "skip", request.getSkips(), eventCount);
+        }
         if (request.getWeightsCount() > 0) {
             validateLength("weights", request.getWeightsCount(), eventCount);
         }
@@ -69,15 +72,21 @@ record OutcomeValidator(List<String> objectives, Optional<Set<String>> actionNam
             throw createInvalidArgument(
                     "labels", quoteValue(objective) + " is not one of model.objectives, which is " + objectives);
         }
-        validateLength("labels." + objective, labels.getValues().size(), hasLabel.length);
+        validateBinaryValues("labels." + objective, "labels." + objective, labels.getValues(), hasLabel.length);
         for (int event = 0; event < hasLabel.length; event++) {
-            int label = Byte.toUnsignedInt(labels.getValues().byteAt(event));
-            if (label > EventOutcomes.OMITTED_LABEL) {
+            hasLabel[event] |= labels.getValues().byteAt(event) != EventOutcomes.OMITTED_LABEL;
+        }
+    }
+
+    private static void validateBinaryValues(String columnName, String fieldName, ByteString values, int eventCount) {
+        validateLength(columnName, values.size(), eventCount);
+        for (int event = 0; event < eventCount; event++) {
+            int value = Byte.toUnsignedInt(values.byteAt(event));
+            if (value > EventOutcomes.OMITTED_LABEL) {
                 throw createInvalidArgument(
-                        "events[%d].labels.%s".formatted(event, objective),
-                        "is %d; expected 0, 1, or 2 to omit it".formatted(label));
+                        "events[%d].%s".formatted(event, fieldName),
+                        "is %d; expected 0, 1, or 2 to omit it".formatted(value));
             }
-            hasLabel[event] |= label != EventOutcomes.OMITTED_LABEL;
         }
     }
 

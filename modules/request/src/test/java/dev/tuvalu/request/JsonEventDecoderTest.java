@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.EventOutcomes;
@@ -38,6 +39,8 @@ class JsonEventDecoderTest {
             {'user': 'a', 'tags': [1], 'action': 'like'                    | invalid JSON
             {'user': 'a', 'tags': [1], 'action': 'liked'}                  | is not one of
             {'user': 'a', 'labels': {'finish': 1}, 'tags': [1, 2, 3]}      | max_ids
+            {'user': 'a', 'tags': [1], 'action': 'like', 'skip': 'yes'}    | expected 0, 1, false or true
+            {'user': 'a', 'skip': true, 'tags': [1], 'action': 'liked'}    | is not one of
             {'tags': [1], 'action': 'like'}                                | user: the field is required
             {'user': 'a', 'tags': [1], 'action': 'like'} {}                | data after the JSON object
             """)
@@ -47,6 +50,27 @@ class JsonEventDecoderTest {
         assertThat(result.errors()).containsOnlyKeys(1);
         assertThat(result.errors().get(1)).contains(expectedError);
         assertThat(result.events()).isEqualTo(decodeEvents(LABELED, SKIPPED).events());
+    }
+
+    @Test
+    void decodesSkipFlagsAndRefusesAnInvalidColumnOfThem() {
+        SendEventsRequest.Builder events = decodeEvents(
+                        SKIPPED,
+                        LABELED.replace("'weight'", "'skip': true, 'weight'"),
+                        SKIPPED.replace("'tags'", "'skip': false, 'tags'"),
+                        SKIPPED.replace("'tags'", "'skip': null, 'tags'"))
+                .events()
+                .toBuilder()
+                .setBatchId("b");
+
+        assertThat(events.getSkips().toByteArray()).containsExactly(2, 1, 0, 2);
+        assertThat(decodeEvents(SKIPPED).events().getSkips()).isEmpty();
+        assertThatThrownBy(() -> validator.validateEvents(
+                        events.setSkips(ByteString.copyFrom(new byte[] {1})).build()))
+                .hasMessage("skips: has 1 values; expected 4, one per event");
+        assertThatThrownBy(() -> validator.validateEvents(events.setSkips(ByteString.copyFrom(new byte[] {1, 3, 0, 0}))
+                        .build()))
+                .hasMessageStartingWith("events[1].skip: is 3");
     }
 
     @Test

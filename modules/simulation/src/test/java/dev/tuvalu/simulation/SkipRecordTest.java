@@ -110,6 +110,14 @@ class SkipRecordTest {
     }
 
     @Test
+    void skipFlagOverridesTheAction() {
+        var scenario = Scenario.startIdle(SPEC);
+
+        assertDemotions(scenario, sendSwipes(scenario, "skip 0, skip 0, skip 0 false"));
+        assertDemotions(scenario, sendSwipes(scenario, "view 1 true, finish 1 true, view 1 true"), 1);
+    }
+
+    @Test
     void recordsExpireWithTheirUser() {
         var scenario = Scenario.startIdle(SPEC.withOverrides("features.user.ttl=5s"));
         Token token = sendSwipes(scenario, "skip 0, skip 0, skip 0");
@@ -122,7 +130,7 @@ class SkipRecordTest {
         assertDemotions(scenario, sendSwipes(scenario, "skip 0"));
     }
 
-    /** Sends each "ACTION CATEGORY" of {@code swipes} after the acknowledgement of the previous one. */
+    /** Sends each "ACTION CATEGORY [SKIP_FLAG]" of {@code swipes} after the acknowledgement of the previous one. */
     private static Token sendSwipes(Scenario scenario, String swipes) {
         Token token = Token.EMPTY;
         for (String swipe : swipes.split(", ", -1)) {
@@ -132,6 +140,11 @@ class SkipRecordTest {
                     .clearActionNames()
                     .addActionNames(fields[0])
                     .setActions(ByteString.copyFrom(new byte[USERS.length]));
+            if (fields.length > 2) {
+                var flags = new byte[USERS.length];
+                Arrays.fill(flags, (byte) (Boolean.parseBoolean(fields[2]) ? 1 : 0));
+                batch.setSkips(ByteString.copyFrom(flags));
+            }
             for (int event = 0; event < USERS.length; event++) {
                 batch.getColumnsBuilder(CATEGORY_FEATURE).setIds(event, Long.parseLong(fields[1]));
             }

@@ -1,5 +1,7 @@
 package dev.tuvalu.core.data;
 
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.core.proto.StoredBatch;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -10,6 +12,7 @@ public final class EventLabels {
     private byte[] omittedMasks = new byte[0];
     private float[] weights = new float[0];
     private byte[] actionKinds = new byte[0];
+    private byte[] skipFlags = new byte[0];
     private long[] appendTimes = new long[0];
     private int size;
 
@@ -23,6 +26,7 @@ public final class EventLabels {
         positiveMasks[size] = (byte) positiveMask;
         omittedMasks[size] = (byte) omittedMask;
         actionKinds[size] = ActionKind.NONE.getCode();
+        skipFlags[size] = EventOutcomes.OMITTED_LABEL;
         appendTimes[size] = 0;
         weights[size++] = weight;
     }
@@ -35,6 +39,7 @@ public final class EventLabels {
         System.arraycopy(source.omittedMasks, 0, omittedMasks, 0, size);
         System.arraycopy(source.weights, 0, weights, 0, size);
         System.arraycopy(source.actionKinds, 0, actionKinds, 0, size);
+        System.arraycopy(source.skipFlags, 0, skipFlags, 0, size);
         System.arraycopy(source.appendTimes, 0, appendTimes, 0, size);
     }
 
@@ -42,11 +47,9 @@ public final class EventLabels {
         int count = toIndex - fromIndex;
         reserveEvents(size + count);
         batch.getLabels().substring(fromIndex, toIndex).copyTo(positiveMasks, size);
-        if (batch.getOmittedLabels().isEmpty()) {
-            Arrays.fill(omittedMasks, size, size + count, (byte) 0);
-        } else {
-            batch.getOmittedLabels().substring(fromIndex, toIndex).copyTo(omittedMasks, size);
-        }
+        copyColumn(batch.getOmittedLabels(), fromIndex, toIndex, omittedMasks, (byte) 0);
+        copyColumn(batch.getActionKinds(), fromIndex, toIndex, actionKinds, ActionKind.NONE.getCode());
+        copyColumn(batch.getSkips(), fromIndex, toIndex, skipFlags, EventOutcomes.OMITTED_LABEL);
         if (batch.getWeights().isEmpty()) {
             Arrays.fill(weights, size, size + count, 1);
         } else {
@@ -56,13 +59,17 @@ public final class EventLabels {
                     .asFloatBuffer()
                     .get(fromIndex, weights, size, count);
         }
-        if (batch.getActionKinds().isEmpty()) {
-            Arrays.fill(actionKinds, size, size + count, ActionKind.NONE.getCode());
-        } else {
-            batch.getActionKinds().substring(fromIndex, toIndex).copyTo(actionKinds, size);
-        }
         Arrays.fill(appendTimes, size, size + count, batch.getAppendTime());
         size += count;
+    }
+
+    /** An empty {@code column} has {@code defaultValue} for every event. */
+    private void copyColumn(ByteString column, int fromIndex, int toIndex, byte[] target, byte defaultValue) {
+        if (column.isEmpty()) {
+            Arrays.fill(target, size, size + toIndex - fromIndex, defaultValue);
+        } else {
+            column.substring(fromIndex, toIndex).copyTo(target, size);
+        }
     }
 
     public void clear() {
@@ -94,6 +101,15 @@ public final class EventLabels {
         actionKinds[event] = kind.getCode();
     }
 
+    /** Returns the event's field {@code skip}, or {@code defaultValue} if it has none. */
+    public boolean getSkipFlag(int event, boolean defaultValue) {
+        return skipFlags[event] == EventOutcomes.OMITTED_LABEL ? defaultValue : skipFlags[event] == 1;
+    }
+
+    public void setSkipFlag(int event, boolean skip) {
+        skipFlags[event] = (byte) (skip ? 1 : 0);
+    }
+
     /** Returns the {@code append_time} of the event's batch, or 0 if the event is not from an event log. */
     public long getAppendTime(int event) {
         return appendTimes[event];
@@ -120,6 +136,7 @@ public final class EventLabels {
             omittedMasks = Arrays.copyOf(omittedMasks, capacity);
             weights = Arrays.copyOf(weights, capacity);
             actionKinds = Arrays.copyOf(actionKinds, capacity);
+            skipFlags = Arrays.copyOf(skipFlags, capacity);
             appendTimes = Arrays.copyOf(appendTimes, capacity);
         }
     }

@@ -23,7 +23,7 @@ public enum SwipeKind {
         if (action == ActionKind.NONE && !hasFirstLabel) {
             return NO_SWIPE;
         }
-        if (hasFirstLabel && positiveMask == 0) {
+        if (labels.getSkipFlag(event, hasFirstLabel && positiveMask == 0)) {
             return SKIP;
         }
         return action != ActionKind.NEUTRAL && (positiveMask & approvalMask) != 0 ? APPROVAL : OTHER_SWIPE;

@@ -19,7 +19,9 @@ import dev.tuvalu.dataset.reader.Columns;
 import dev.tuvalu.dataset.reader.RecordReader;
 import dev.tuvalu.dataset.reader.RecordType;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class EventParser implements RecordType {
     static final String ACTION = "action";
     static final String WEIGHT = "weight";
+    static final String SKIP = "skip";
     static final String TIMESTAMP = "timestamp_ms";
     public static final String IGNORE_TIMESTAMPS_REMEDY = "--column timestamp_ms= ignores all timestamps";
 
@@ -53,6 +56,8 @@ public final class EventParser implements RecordType {
 
     /** -1 if weights are not read. */
     private final int weightColumn;
+    /** -1 if skip flags are not read. */
+    private final int skipColumn;
     /** The first of these that a record has is its timestamp. */
     private final int[] timestampColumns;
 
@@ -90,12 +95,8 @@ public final class EventParser implements RecordType {
             columns.addLabelColumn(objective, addOutcomeColumn(objective, columnNames));
         }
         actionColumn = addOutcomeColumn(ACTION, columnNames);
-        boolean readsWeights = schema.features().stream()
-                        .noneMatch(feature -> feature.getName().equals(WEIGHT))
-                && (columnNames.containsKey(WEIGHT)
-                        ? !columnNames.get(WEIGHT).isEmpty()
-                        : columns.findColumn(WEIGHT) < 0);
-        weightColumn = readsWeights ? columns.addColumn(WEIGHT, /* optional= */ true, columnNames) : -1;
+        weightColumn = addIgnorableColumn(WEIGHT, columnNames);
+        skipColumn = schema.objectives().contains(SKIP) ? -1 : addIgnorableColumn(SKIP, columnNames);
         columns.setWeightColumn(weightColumn);
         addLabelsObjectColumn(columnNames);
         String timestampName = columnNames.get(TIMESTAMP);
@@ -130,7 +131,7 @@ public final class EventParser implements RecordType {
                     idCounts[feature] = idCount;
                 }
             }
-            Event.Outcome outcome = parseOutcome(record);
+            Event.Outcome outcome = parseOutcome(record).withSkip(parseSkipFlag(record));
             EventTimestamp timestamp =
                     parseTimestamp(record, outcome.hasUnknownAction() ? skippedTimestamps : timestamps);
             return new Event(rowNumber, timestamp, ids.build().toArray(), idCounts, outcome);
@@ -205,12 +206,16 @@ public final class EventParser implements RecordType {
                 .addAll(Lists.transform(schema.features(), Topology.Feature::getName))
                 .addAll(schema.objectives())
                 .addAll(readsLabelsObject(schema) ? List.of(Columns.LABELS) : List.of())
-                .add(ACTION, TIMESTAMP, WEIGHT)
+                .add(ACTION, TIMESTAMP, WEIGHT, SKIP)
                 .build();
-        Columns.checkColumnNames(
-                columnNames,
-                fields,
-                readsLabelsObject(schema) ? Set.of(TIMESTAMP, WEIGHT, Columns.LABELS) : Set.of(TIMESTAMP, WEIGHT));
+        var ignorableFields = new HashSet<>(Set.of(TIMESTAMP, WEIGHT));
+        if (readsLabelsObject(schema)) {
+            ignorableFields.add(Columns.LABELS);
+        }
+        if (Collections.frequency(fields, SKIP) == 1) {
+            ignorableFields.add(SKIP);
+        }
+        Columns.checkColumnNames(columnNames, fields, ignorableFields);
     }
 
     private static boolean readsLabelsObject(EventSchema schema) {
@@ -218,6 +223,14 @@ public final class EventParser implements RecordType {
                 && !schema.objectives().contains(Columns.LABELS)
                 && schema.features().stream()
                         .noneMatch(feature -> feature.getName().equals(Columns.LABELS));
+    }
+
+    /** Returns -1 if {@code columnNames} ignores the field, or if its name is that of a feature or of another field's column. */
+    private int addIgnorableColumn(String field, Map<String, String> columnNames) {
+        boolean isRead = schema.features().stream()
+                        .noneMatch(feature -> feature.getName().equals(field))
+                && (columnNames.containsKey(field) ? !columnNames.get(field).isEmpty() : columns.findColumn(field) < 0);
+        return isRead ? columns.addColumn(field, /* optional= */ true, columnNames) : -1;
     }
 
     private void addLabelsObjectColumn(Map<String, String> columnNames) {
@@ -313,6 +326,17 @@ public final class EventParser implements RecordType {
                 objectLabel == null || objectLabel.equals(label),
                 "differs from its value in labels; --column labels= ignores that column");
         return label;
+    }
+
+    private @Nullable Boolean parseSkipFlag(RecordReader record) {
+        currentColumn = skipColumn;
+        String text = skipColumn < 0 ? null : record.getValue(skipColumn);
+        if (isMissing(text)) {
+            return null;
+        }
+        Boolean skip = LabelsParser.findLabel(getRequiredText(text));
+        checkArgument(skip != null, "is not 0, 1, false or true; --column skip= ignores the column");
+        return skip;
     }
 
     private float parseWeight(RecordReader record) {

@@ -38,7 +38,13 @@ class EventSorterTest {
                         timestamp,
                         random.longs(2).toArray(),
                         row % 2 == 0 ? null : new int[] {0, 2},
-                        new Event.Outcome(random.nextInt(256) - 1, random.nextInt(), 129, 2, row % 3 == 0 ? 0.5f : 1)));
+                        new Event.Outcome(
+                                random.nextInt(256) - 1,
+                                random.nextInt(),
+                                129,
+                                2,
+                                row % 3 == 0 ? 0.5f : 1,
+                                row % 5 < 3 ? null : row % 5 == 3)));
                 sorter.addEvent(events.getLast());
             }
             sorter.finishInput();

@@ -32,9 +32,9 @@ public record RequestMemory(Schema schema) {
                                 * (feature.side() == Schema.Side.REQUEST ? 1L : limits.maxCandidates()))
                         .sum());
         long idBytes = schema.hasStringIds() ? 3 + Limits.MAX_STRING_ID_BYTES : Byte.BYTES + Long.BYTES;
-        // An unpacked element of id_counts has up to 3 bytes, and a weight 5.
+        // An unpacked element of id_counts has up to 3 bytes, a weight 5, and a skip flag 1.
         long valueBytes =
-                3L * schema.getFeatureCount() + 5 + schema.objectives().size();
+                3L * schema.getFeatureCount() + 6 + schema.objectives().size();
         return (int) Math.min(
                 Limits.MAX_REQUEST_BYTES,
                 maxIdCount * idBytes

@@ -148,6 +148,8 @@ public record CommittedState(
                 .clearLabels()
                 .clearOmittedLabels()
                 .clearWeights()
+                .clearSkips()
+                .clearActionKinds()
                 .build();
     }
 }
