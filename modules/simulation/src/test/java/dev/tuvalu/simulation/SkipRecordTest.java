@@ -124,7 +124,7 @@ class SkipRecordTest {
         scenario.simulator.runFor(Duration.ofSeconds(4));
         assertDemotions(scenario, token, 0);
 
-        scenario.simulator.runFor(Duration.ofSeconds(3));
+        scenario.simulator.runFor(Duration.ofSeconds(4));
 
         assertDemotions(scenario, token);
         assertDemotions(scenario, sendSwipes(scenario, "skip 0"));

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class DemotionStore {
     public static final long[] NO_DEMOTIONS = {};
 
+    /** Few users have more demotions. */
+    private static final int MIN_WIDTH = 2;
+
     private static final class Link {
         final long version;
 
@@ -62,6 +65,10 @@ public final class DemotionStore {
     private final StampedLock[] locks;
     private final WordList oldRecords = new WordList();
     private final long[] record = new long[SkipHistory.MAX_DEMOTIONS];
+    /** Receives the prefetching loads, which the compiler would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     private Link lastLink = new Link(0, null);
 
     /** No later link belongs to a version that the table had published when this was set. */
@@ -70,7 +77,7 @@ public final class DemotionStore {
     DemotionStore(int segmentCount, TableAllocator allocator) {
         segments = new RecordMap[segmentCount];
         locks = new StampedLock[segmentCount];
-        Arrays.setAll(segments, _ -> new RecordMap(allocator));
+        Arrays.setAll(segments, _ -> new RecordMap(allocator, MIN_WIDTH));
         Arrays.setAll(locks, _ -> new StampedLock());
     }
 
@@ -91,6 +98,12 @@ public final class DemotionStore {
     /** Writes those of a step's {@code records} whose keys are selected. */
     void applyRecords(long version, WordList records, LongPredicate isSelected) {
         long[] words = records.getWords();
+        long sink = 0;
+        for (int offset = 0; offset < records.getSize(); offset = records.findNextRecord(offset)) {
+            sink += selectSegment(words[offset]).prefetchKey(words[offset])
+                    + selectLock(words[offset]).tryOptimisticRead();
+        }
+        prefetchSink = sink;
         oldRecords.clear();
         for (int offset = 0; offset < records.getSize(); offset = records.findNextRecord(offset)) {
             if (isSelected.test(words[offset])) {

@@ -8,13 +8,16 @@ import java.util.stream.IntStream;
 
 /**
  * The records of one segment: an off-heap map from a 64-bit key to words that are not 0, with linear probing. One block has all
- * keys, and then each slot's words, padded with zeros to the longest record so far. A free slot has the key 0, so that key has a
+ * keys, and then each slot's words, which a 0 follows unless the record has the slot's whole width. A free slot has the key 0, so that key has a
  * further slot of its own, whose key field is 1 while it is used. One thread writes.
  */
 final class RecordMap {
     static final int NO_SLOT = -1;
 
     private static final int MIN_CAPACITY = 7;
+    /** A smaller map grows and shrinks in larger steps, because an allocation then costs more than its unused slots. */
+    private static final int MIN_DENSE_SIZE = 256;
+
     private static final int BLOCK_ALIGNMENT = 64;
 
     /** The fields that a reader on another thread must have validated before it accesses their memory. */
@@ -80,10 +83,13 @@ final class RecordMap {
     }
 
     private final TableAllocator allocator;
+    private final int minWidth;
     private Block block = Block.EMPTY;
     private int size;
 
-    RecordMap(TableAllocator allocator) {
+    /** Records of up to {@code minWidth} words never widen the slots. */
+    RecordMap(TableAllocator allocator, int minWidth) {
+        this.minWidth = minWidth;
         this.allocator = allocator;
     }
 
@@ -120,14 +126,31 @@ final class RecordMap {
         return size == 0 ? 0 : block.getKeyField(block.getHomeSlot(key));
     }
 
-    /** Loads the words of the key's slot, or of the slot that it would get. */
-    long prefetchRecord(long key) {
+    /** Returns the key's slot, or the one that it would get, or {@link #NO_SLOT} if the map is empty. */
+    int predictSlot(long key) {
         if (size == 0) {
-            return 0;
+            return NO_SLOT;
         }
         int probed = block.probeSlots(key);
-        int slot = Math.max(probed, ~probed);
-        return block.getWord(slot, 0) + block.getWord(slot, block.width / 2) + block.getWord(slot, block.width - 1);
+        return Math.max(probed, ~probed);
+    }
+
+    /** Equals {@link #findSlot(long)}, and is faster if {@code predictedSlot} is right. */
+    int findSlot(long key, int predictedSlot) {
+        boolean isRight = predictedSlot >= 0
+                && predictedSlot < block.capacity
+                && key != 0
+                && block.getKeyField(predictedSlot) == key;
+        return isRight ? predictedSlot : findSlot(key);
+    }
+
+    /** Loads each cache line of the first {@code minWidth} words of a predicted slot. */
+    long prefetchWords(int slot) {
+        long sum = 0;
+        for (int index = 0; slot != NO_SLOT && index < minWidth; index += BLOCK_ALIGNMENT / Long.BYTES) {
+            sum += block.getWord(slot, index);
+        }
+        return sum;
     }
 
     /** Replaces the key's record by {@code length} words from {@code offset}. A length of 0 removes it. */
@@ -141,7 +164,9 @@ final class RecordMap {
         }
         boolean isFull = slot < 0 && size >= getMaxSize();
         if (isFull || length > block.width) {
-            replaceBlock(isFull ? computeCapacity(size + 1) : block.capacity, Math.max(length, block.width));
+            replaceBlock(
+                    isFull ? computeCapacity(size + 1) : block.capacity,
+                    Math.max(length, Math.max(minWidth, block.width)));
             slot = block.probeSlots(key);
         }
         if (slot < 0) {
@@ -149,15 +174,31 @@ final class RecordMap {
             block.setKeyField(slot, key == 0 ? 1 : key);
             size++;
         }
+        writeWords(slot, words, offset, length);
+    }
+
+    /** Equals {@link #writeRecord} for a record that is not empty. {@code slot} is the result of {@link #findSlot}. */
+    void replaceRecord(long key, int slot, long[] words, int length) {
+        if (slot == NO_SLOT || length > block.width) {
+            writeRecord(key, words, 0, length);
+        } else {
+            writeWords(slot, words, 0, length);
+        }
+    }
+
+    private void writeWords(int slot, long[] words, int offset, int length) {
         long address = block.getWordAddress(slot, 0);
-        for (int index = 0; index < block.width; index++) {
-            NativeMemory.putLong(address + (long) index * Long.BYTES, index < length ? words[offset + index] : 0);
+        for (int index = 0; index != length; index++) {
+            NativeMemory.putLong(address + (long) index * Long.BYTES, words[offset + index]);
+        }
+        if (length < block.width) {
+            NativeMemory.putLong(address + (long) length * Long.BYTES, 0);
         }
     }
 
     /** Makes an empty map hold {@code count} records of up to {@code width} words without growth. */
     void reserveRecords(int count, int width) {
-        replaceBlock(computeCapacity(count), width);
+        replaceBlock(computeCapacity(count), Math.max(minWidth, width));
     }
 
     /** Returns the used slots, in an order that differs between processes. */
@@ -203,9 +244,9 @@ final class RecordMap {
         size = 0;
     }
 
-    /** Gives a load of 0.67, from which the map grows at 0.8. */
+    /** Gives a large map a load of 0.67. Each grows at 0.8. The keys fill whole cache lines. */
     private static int computeCapacity(int count) {
-        return Math.max(MIN_CAPACITY, count + count / 2);
+        return (count < MIN_DENSE_SIZE ? 2 * count : count + count / 2) | MIN_CAPACITY;
     }
 
     /** Moves the later records of the probe sequence into the gap, so that no tombstone is needed. */
@@ -221,7 +262,7 @@ final class RecordMap {
             }
         }
         block.setKeyField(gap, 0);
-        if (--size < block.capacity / 3 && block.capacity > 2 * MIN_CAPACITY) {
+        if (computeCapacity(--size) < block.capacity / (size < MIN_DENSE_SIZE ? 4 : 2)) {
             replaceBlock(computeCapacity(size), block.width);
         }
     }
@@ -240,11 +281,10 @@ final class RecordMap {
 
     private void copySlot(Block source, int sourceSlot, int targetSlot) {
         block.setKeyField(targetSlot, source.getKeyField(sourceSlot));
-        long sourceAddress = source.getWordAddress(sourceSlot, 0);
-        long targetAddress = block.getWordAddress(targetSlot, 0);
-        for (int offset = 0; offset < source.width * Long.BYTES; offset += Long.BYTES) {
-            NativeMemory.putLong(targetAddress + offset, NativeMemory.getLong(sourceAddress + offset));
-        }
+        NativeMemory.copyBytes(
+                source.getWordAddress(sourceSlot, 0),
+                block.getWordAddress(targetSlot, 0),
+                (long) source.width * Long.BYTES);
     }
 
     private void freeBlock(Block freed) {

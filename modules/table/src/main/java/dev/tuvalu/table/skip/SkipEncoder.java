@@ -34,9 +34,7 @@ public final class SkipEncoder {
         groups.groupSwipes(swipes);
         growingSegments.clear();
         for (int pair = 0; pair < swipes.getPairCount(); pair++) {
-            if (pair % SkipStore.BLOCK_SIZE == 0) {
-                store.prefetchHistories(swipes, pair, Math.min(swipes.getPairCount(), pair + SkipStore.BLOCK_SIZE));
-            }
+            store.prefetchBlock(swipes, pair);
             if (groups.isFirstPair(pair)) {
                 encodeUser(store, swipes, pair, ownerTime);
             }
@@ -80,9 +78,12 @@ public final class SkipEncoder {
                 removeUser(store, key);
             } else {
                 history.loadEntries(entries, rule);
+                int count = history.computeDemotions(rule, tags);
                 histories.addRecord(
-                        key, history.finishRecord(clockMillis - rows.getIdleMillis(index)), history.getLength());
-                demotions.addRecord(key, tags, history.computeDemotions(rule, tags));
+                        key,
+                        history.finishRecord(clockMillis - rows.getIdleMillis(index), count > 0),
+                        history.getLength());
+                demotions.addRecord(key, tags, count);
             }
         }
         return finishStep().build();
@@ -90,18 +91,18 @@ public final class SkipEncoder {
 
     private void encodeUser(SkipStore store, SwipeList swipes, int firstPair, long ownerTime) {
         long userHash = swipes.getKey(firstPair);
-        RecordMap segment = store.selectHistories(userHash);
-        int slot = segment.findSlot(userHash);
-        if (slot == RecordMap.NO_SLOT) {
+        if (store.loadHistory(swipes, firstPair, history) == RecordMap.NO_SLOT) {
             growingSegments.set((int) userHash & (store.getSegmentCount() - 1));
         }
-        history.loadRecord(segment, slot);
-        boolean canHaveDemotions = history.hasRequiredSkips();
+        boolean canHaveDemotions = history.hadDemotions();
+        int lastPair = firstPair;
         for (int pair = firstPair; pair != SwipeGroups.NO_PAIR; pair = groups.getNextPair(pair)) {
-            history.addSwipe(swipes, pair, groups.getTime(pair), ownerTime, rule);
+            canHaveDemotions |= history.addSwipe(swipes, pair, groups.getTime(pair), ownerTime, rule);
+            lastPair = pair;
         }
-        int count = history.computeDemotions(rule, tags);
-        int storedCount = canHaveDemotions ? readDemotions(store, userHash) : 0;
+        int count = canHaveDemotions ? history.computeDemotions(rule, tags) : 0;
+        swipes.setHasDemotions(lastPair, count > 0);
+        int storedCount = history.hadDemotions() ? readDemotions(store, userHash) : 0;
         if (!Arrays.equals(tags, 0, count, storedTags, 0, storedCount)) {
             demotions.addRecord(userHash, tags, count);
         }

@@ -1,6 +1,6 @@
 package dev.tuvalu.table.skip;
 
-import static dev.tuvalu.table.skip.SwipeEntry.MAX_AGE;
+import static dev.tuvalu.table.skip.SwipeEntry.MAX_GAP;
 import static dev.tuvalu.table.skip.SwipeEntry.NO_TAG;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -16,44 +16,49 @@ import java.time.Duration;
  *
  * <p>A history has her latest {@code duration} swipes and the {@code window - 1} skips before those, which is all that the rule
  * reads. They are ordered by their times, so the order in which the partitions deliver them has no effect. The exception is a skip
- * that arrives after a later approval has left the history, which no longer cancels it. The words, none of which is 0:
+ * that arrives after a later approval has left the history, which no longer cancels it. The first word is a header, and the others are
+ * {@link SwipeEntry} words, latest first. Under the default rule they fill two cache lines. The header, from its lowest bit:
  *
  * <pre>
- * the complement of the shard clock at the last change
- * the time of the latest swipe, with its highest bit inverted
- * the entries, as {@link SwipeEntry} specifies them, latest first
+ * 32 bits  the low bits of the latest swipe's time
+ *  1 bit   whether that time is known
+ *  1 bit   whether the user has demotions
+ * 30 bits  the shard clock at the last change, in units of 1,024 ms, plus 1
  * </pre>
  */
 final class SkipHistory {
     static final int MAX_DEMOTIONS = SkipRule.MAX_DURATION * SwipeEntry.MAX_CATEGORIES;
 
-    private static final int CLOCK = 0;
-    private static final int TIME = 1;
-    private static final int FIRST_ENTRY = 2;
+    private static final int HEADER = 0;
+    private static final int FIRST_ENTRY = 1;
+    private static final long HAS_TIME = 1L << 32;
+    private static final long HAS_DEMOTIONS = 1L << 33;
+    private static final int CLOCK_SHIFT = 34;
+    private static final long CLOCK_UNIT_MILLIS = 1024;
 
     static final int MAX_LENGTH =
             FIRST_ENTRY + (SkipRule.MAX_DURATION + SkipRule.MAX_WINDOW) * SwipeEntry.MAX_CATEGORIES;
 
-    /** Precedes every time of a clock. */
-    private static final long UNKNOWN_TIME = Long.MIN_VALUE / 2;
+    /** The length of a full history under the default rule, with one category per swipe. */
+    static final int DEFAULT_LENGTH = FIRST_ENTRY + 4 + 11;
 
     // A history that is further ahead of a swipe, or of the owner, has the time of another controller's clock.
     private static final long MAX_LEAD_OVER_SWIPE = SwipeTime.convertDuration(Duration.ofHours(1));
     private static final long MAX_LEAD_OVER_OWNER = SwipeTime.convertDuration(Duration.ofSeconds(1));
 
-    private final long[] words = new long[MAX_LENGTH + SwipeEntry.MAX_CATEGORIES];
+    private final long[] words = new long[MAX_LENGTH + SwipeEntry.MAX_CATEGORIES + 1];
     private int length;
 
-    /** Returns the shard clock at the last change of a history with {@code firstWord}. */
+    /** Returns a bound, at most a second later, of the shard clock at the last change of a history with {@code firstWord}. */
     static long decodeClockMillis(long firstWord) {
-        return ~firstWord;
+        return (firstWord >>> CLOCK_SHIFT) * CLOCK_UNIT_MILLIS;
     }
 
     /** Loads the history at {@code slot} of {@code map}, or an empty one for {@link RecordMap#NO_SLOT}. */
     void loadRecord(RecordMap map, int slot) {
         length = map.readRecord(slot, words);
         if (length == 0) {
-            words[TIME] = UNKNOWN_TIME ^ Long.MIN_VALUE;
+            words[HEADER] = 0;
             length = FIRST_ENTRY;
         }
     }
@@ -61,11 +66,11 @@ final class SkipHistory {
     /** Loads a result of {@link #encodeEntries}, before which every later swipe is inserted. Accepts any bytes. */
     void loadEntries(ByteString encoded, SkipRule rule) {
         LongBuffer entries = encoded.asReadOnlyByteBuffer().order(LITTLE_ENDIAN).asLongBuffer();
-        words[TIME] = UNKNOWN_TIME ^ Long.MIN_VALUE;
+        words[HEADER] = 0;
         length = FIRST_ENTRY;
         while (entries.hasRemaining() && length < MAX_LENGTH) {
             words[length] = entries.get();
-            length += words[length] == 0 ? 0 : 1;
+            length += SwipeEntry.setGap(words[length], 0) == 0 ? 0 : 1;
         }
         removeUnusedEntries(rule);
     }
@@ -78,8 +83,10 @@ final class SkipHistory {
     }
 
     /** Returns the backing array, whose first {@link #getLength} words are the record as of {@code clockMillis}. */
-    long[] finishRecord(long clockMillis) {
-        words[CLOCK] = ~Math.max(0, clockMillis);
+    long[] finishRecord(long clockMillis, boolean hasDemotions) {
+        long clockUnits = Math.clamp(clockMillis / CLOCK_UNIT_MILLIS + 1, 1, -1L >>> CLOCK_SHIFT);
+        words[HEADER] =
+                clockUnits << CLOCK_SHIFT | (hasDemotions ? HAS_DEMOTIONS : 0) | (words[HEADER] & (HAS_DEMOTIONS - 1));
         return words;
     }
 
@@ -87,41 +94,43 @@ final class SkipHistory {
         return length;
     }
 
-    /** Adds the swipe that starts at {@code pair}. Among equal times, it is the latest. */
-    void addSwipe(SwipeList swipes, int pair, long time, long ownerTime, SkipRule rule) {
-        long latestTime = words[TIME] ^ Long.MIN_VALUE;
-        long lead = latestTime - time;
-        long age = 0;
-        int start = FIRST_ENTRY;
-        if (lead > 0 && lead <= MAX_LEAD_OVER_SWIPE && latestTime - ownerTime <= MAX_LEAD_OVER_OWNER) {
-            age = Math.min(lead, MAX_AGE);
-            while (start < length && SwipeEntry.getAge(words[start]) < age) {
-                start++;
-            }
-        } else {
-            long elapsed = lead > 0 ? MAX_AGE : Math.min(-lead, MAX_AGE);
-            for (int index = FIRST_ENTRY; index < length; index++) {
-                words[index] = SwipeEntry.addAge(words[index], elapsed);
-            }
-            words[TIME] = time ^ Long.MIN_VALUE;
-        }
-        int count = swipes.countEntries(pair);
-        System.arraycopy(words, start, words, start + count, length - start);
-        length += count;
-        for (int index = 0; index < count; index++) {
-            words[start + index] = SwipeEntry.addAge(swipes.getEntry(pair + index), age);
-            cancelSkips(start + index, start, start + count);
-        }
-        removeUnusedEntries(rule);
+    /** Returns whether the user had demotions when the loaded record was written. */
+    boolean hadDemotions() {
+        return (words[HEADER] & HAS_DEMOTIONS) != 0;
     }
 
-    /** Returns false if the history gives no demotion under any rule. */
-    boolean hasRequiredSkips() {
-        int count = 0;
-        for (int index = FIRST_ENTRY; index < length; index++) {
-            count += SwipeEntry.isSkip(words[index]) ? 1 : 0;
+    /** Adds the swipe that starts at {@code pair}, as the latest among equal times. Returns false if it cannot have started a demotion. */
+    boolean addSwipe(SwipeList swipes, int pair, long time, long ownerTime, SkipRule rule) {
+        // The differences wrap after 13 days.
+        int latestTime = (int) words[HEADER];
+        long lead = (words[HEADER] & HAS_TIME) == 0 ? Integer.MAX_VALUE : (int) (latestTime - time);
+        int count = swipes.countEntries(pair);
+        int start = FIRST_ENTRY;
+        // The new swipe's gap, and then that of the entry after it.
+        long gap = 0;
+        long nextGap;
+        if (lead > 0 && lead <= MAX_LEAD_OVER_SWIPE && (int) (latestTime - ownerTime) <= MAX_LEAD_OVER_OWNER) {
+            for (gap = lead; start < length && SwipeEntry.getGap(words[start]) < Math.min(gap, MAX_GAP); start++) {
+                gap -= SwipeEntry.getGap(words[start]);
+            }
+            nextGap = Math.max(0, SwipeEntry.getGap(words[start]) - gap);
+        } else {
+            nextGap = lead > 0 ? MAX_GAP : -lead;
+            words[HEADER] = (words[HEADER] & HAS_DEMOTIONS) | HAS_TIME | Integer.toUnsignedLong((int) time);
         }
-        return count >= SkipRule.REQUIRED_SKIP_COUNT;
+        words[start] = SwipeEntry.setGap(words[start], nextGap);
+        System.arraycopy(words, start, words, start + count, length - start);
+        length += count;
+        for (int index = 0; index != count; index++) {
+            words[start + index] = SwipeEntry.setGap(swipes.getEntry(pair + index), index == 0 ? gap : 0);
+            cancelSkips(start + index, start, start + count);
+        }
+        if (start != FIRST_ENTRY || !tryRemoveDisplacedEntry(rule)) {
+            removeUnusedEntries(rule);
+            return true;
+        }
+        return SwipeEntry.isSkip(words[start])
+                && countSkips(start, SwipeEntry.getTag(words[start])) >= SkipRule.REQUIRED_SKIP_COUNT;
     }
 
     /** Writes the tags of the demoted categories, the most recently skipped one first, and returns their number. */
@@ -136,11 +145,20 @@ final class SkipHistory {
             }
             long tag = SwipeEntry.getTag(entry);
             if (SwipeEntry.isSkip(entry)
+                    && countSkips(index, tag) >= SkipRule.REQUIRED_SKIP_COUNT
                     && tag != NO_TAG
                     && !containsTag(tags, count, tag)
                     && isDemoted(index, swipeCount, rule)) {
                 tags[count++] = tag;
             }
+        }
+        return count;
+    }
+
+    private int countSkips(int start, long tag) {
+        int count = 0;
+        for (int index = start; index != length; index++) {
+            count += SwipeEntry.countSkipOf(words[index], tag);
         }
         return count;
     }
@@ -183,10 +201,8 @@ final class SkipHistory {
     private void cancelSkips(int index, int start, int end) {
         long tag = SwipeEntry.getTag(words[index]);
         if (SwipeEntry.isApproval(words[index])) {
-            for (int earlier = end; earlier < length; earlier++) {
-                if (SwipeEntry.isSkipOf(words[earlier], tag)) {
-                    words[earlier] = SwipeEntry.removeTag(words[earlier]);
-                }
+            for (int earlier = end; earlier != length; earlier++) {
+                words[earlier] = SwipeEntry.cancelSkipOf(words[earlier], tag);
             }
         } else if (SwipeEntry.isSkip(words[index])) {
             for (int later = FIRST_ENTRY; later < start; later++) {
@@ -197,10 +213,33 @@ final class SkipHistory {
         }
     }
 
+    /** A faster {@link #removeUnusedEntries} for the usual history: each swipe has one entry, and only skips follow the recent swipes and the next one. */
+    private boolean tryRemoveDisplacedEntry(SkipRule rule) {
+        int displaced = FIRST_ENTRY + rule.duration();
+        long allEntries = 0;
+        long olderEntries = 0;
+        for (int index = FIRST_ENTRY; index != length; index++) {
+            allEntries |= words[index];
+            olderEntries |= words[index] & ((displaced - index) >> 31);
+        }
+        if (SwipeEntry.isContinuation(allEntries) || !SwipeEntry.hasOnlySkips(olderEntries)) {
+            return false;
+        }
+        if (displaced < length && !SwipeEntry.isSkip(words[displaced])) {
+            long next = words[displaced + 1];
+            words[displaced + 1] =
+                    SwipeEntry.setGap(next, SwipeEntry.getGap(next) + SwipeEntry.getGap(words[displaced]));
+            System.arraycopy(words, displaced + 1, words, displaced, --length - displaced);
+        }
+        length = Math.min(length, displaced + rule.window() - 1);
+        return true;
+    }
+
     private void removeUnusedEntries(SkipRule rule) {
         int retainedLength = FIRST_ENTRY;
         int swipeCount = 0;
         int olderSkipCount = 0;
+        long gap = 0;
         boolean isRetained = false;
         for (int index = FIRST_ENTRY; index < length && retainedLength < MAX_LENGTH; index++) {
             long entry = words[index];
@@ -208,8 +247,11 @@ final class SkipHistory {
                 isRetained = ++swipeCount <= rule.duration()
                         || (SwipeEntry.isSkip(entry) && ++olderSkipCount < rule.window());
             }
-            words[retainedLength] = entry;
-            retainedLength += isRetained ? 1 : 0;
+            gap += SwipeEntry.getGap(entry);
+            if (isRetained) {
+                words[retainedLength++] = SwipeEntry.setGap(entry, gap);
+                gap = 0;
+            }
         }
         length = retainedLength;
     }

@@ -23,8 +23,8 @@ public record SkipRetention(
 
     private static final int SCANS_PER_TTL = 50;
 
-    /** With the default rule and one category per swipe, a slot has 144 bytes, so a shard keeps one user per ten rows. */
-    private static final double SLOT_BYTES_PER_ROW = 14.4;
+    /** With the default rule and one category per swipe, a slot has 136 bytes, so a shard keeps one user per ten rows. */
+    private static final double SLOT_BYTES_PER_ROW = 13.6;
 
     /** The part of {@code table.max_memory} by which rows and skip records together may exceed it. */
     private static final double MAX_EXCESS_FRACTION = 0.12;

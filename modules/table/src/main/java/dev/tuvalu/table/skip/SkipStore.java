@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 /** The skip records of one table, by segment. All methods belong to the table's writer thread, except {@link #getDemotions}. */
 public final class SkipStore {
     /** The swipes whose cache misses overlap. */
-    static final int BLOCK_SIZE = 32;
+    private static final int BLOCK_SIZE = 32;
 
     private final boolean hasHistories;
     private final TableMemory memory;
@@ -26,6 +26,7 @@ public final class SkipStore {
     private final SkipHistory history = new SkipHistory();
     private final WordList historyRecords = new WordList();
     private final WordList demotionRecords = new WordList();
+    private final int[] predictedSlots = new int[BLOCK_SIZE];
     private final SwipeList swipes = new SwipeList();
 
     /** Receives the prefetching loads, which the compiler would otherwise remove. */
@@ -38,7 +39,7 @@ public final class SkipStore {
         this.memory = memory;
         allocator = new TableAllocator(memory, TableMemory.BlockKind.SKIP_RECORD);
         histories = new RecordMap[segmentCount];
-        Arrays.setAll(histories, _ -> new RecordMap(allocator));
+        Arrays.setAll(histories, _ -> new RecordMap(allocator, SkipHistory.DEFAULT_LENGTH));
         demotions = new DemotionStore(segmentCount, allocator);
     }
 
@@ -138,14 +139,30 @@ public final class SkipStore {
         return histories[(int) hashOrNumber & (histories.length - 1)];
     }
 
-    /** Prefetches the histories of the pairs in {@code [start, end)}. A time is treated as a key, which is harmless. */
-    void prefetchHistories(SwipeList list, int start, int end) {
+    /** Loads the history of the user of {@code pair} into {@code target}, and returns its slot. The pair's block has been prefetched. */
+    int loadHistory(SwipeList list, int pair, SkipHistory target) {
+        RecordMap segment = selectHistories(list.getKey(pair));
+        int slot = segment.findSlot(list.getKey(pair), predictedSlots[pair % BLOCK_SIZE]);
+        target.loadRecord(segment, slot);
+        return slot;
+    }
+
+    /** Prefetches the histories of a block of pairs if it starts at {@code start}. A time is treated as a key, which is harmless. */
+    void prefetchBlock(SwipeList list, int start) {
+        if (start % BLOCK_SIZE != 0) {
+            return;
+        }
+        int end = Math.min(list.getPairCount(), start + BLOCK_SIZE);
         long sink = 0;
         for (int pair = start; pair < end; pair++) {
             sink += selectHistories(list.getKey(pair)).prefetchKey(list.getKey(pair));
         }
         for (int pair = start; pair < end; pair++) {
-            sink += selectHistories(list.getKey(pair)).prefetchRecord(list.getKey(pair));
+            predictedSlots[pair - start] = selectHistories(list.getKey(pair)).predictSlot(list.getKey(pair));
+        }
+        // Probing mispredicts branches, which would keep these cache misses from overlapping.
+        for (int pair = start; pair < end; pair++) {
+            sink += selectHistories(list.getKey(pair)).prefetchWords(predictedSlots[pair - start]);
         }
         prefetchSink = sink;
     }
@@ -161,17 +178,19 @@ public final class SkipStore {
         swipes.addEncoded(changes.getSwipes().asReadOnlyByteBuffer());
         long time = 0;
         for (int pair = 0; pair < swipes.getPairCount(); pair++) {
-            if (pair % BLOCK_SIZE == 0) {
-                prefetchHistories(swipes, pair, Math.min(swipes.getPairCount(), pair + BLOCK_SIZE));
-            }
+            prefetchBlock(swipes, pair);
             long key = swipes.getKey(pair);
             if (swipes.isTime(pair)) {
                 time = key;
             } else if (swipes.startsSwipe(pair) && isSelected.test(key)) {
-                RecordMap segment = selectHistories(key);
-                history.loadRecord(segment, segment.findSlot(key));
+                int slot = loadHistory(swipes, pair, history);
                 history.addSwipe(swipes, pair, time, changes.getOwnerTime(), rule);
-                segment.writeRecord(key, history.finishRecord(clockMillis), 0, history.getLength());
+                selectHistories(key)
+                        .replaceRecord(
+                                key,
+                                slot,
+                                history.finishRecord(clockMillis, swipes.hasDemotions(pair)),
+                                history.getLength());
             }
         }
     }

@@ -10,7 +10,7 @@ import dev.tuvalu.core.data.SwipeKind;
  * 40 bits  the category's tag; 0 for a swipe without a category, and for a skip that an approval has cancelled
  *  2 bits  1 for a skip, 2 for an approval, 3 for another swipe
  *  1 bit   set in each further category of a swipe
- * 21 bits  the swipe's age, as of the latest swipe of its history; it saturates at 9 minutes
+ * 21 bits  in a history, the <i>gap</i>: the time until the next later entry, which saturates at 9 minutes
  * </pre>
  */
 public final class SwipeEntry {
@@ -18,7 +18,7 @@ public final class SwipeEntry {
     public static final int MAX_CATEGORIES = 8;
 
     static final long NO_TAG = 0;
-    static final long MAX_AGE = (1 << 21) - 1;
+    static final long MAX_GAP = (1 << 21) - 1;
 
     private static final int TAG_BITS = 40;
     private static final long TAG_MASK = (1L << TAG_BITS) - 1;
@@ -27,7 +27,7 @@ public final class SwipeEntry {
     private static final long APPROVAL = 2L << TAG_BITS;
     private static final long OTHER_SWIPE = 3L << TAG_BITS;
     private static final long CONTINUATION = 4L << TAG_BITS;
-    private static final int AGE_SHIFT = TAG_BITS + 3;
+    private static final int GAP_SHIFT = TAG_BITS + 3;
 
     private SwipeEntry() {}
 
@@ -57,6 +57,16 @@ public final class SwipeEntry {
         return (entry & KIND_MASK) == SKIP;
     }
 
+    /** Returns 1 for a skip of {@code tag} and otherwise 0, for loops whose branches would be unpredictable. */
+    static int countSkipOf(long entry, long tag) {
+        return (int) ((((entry & (KIND_MASK | TAG_MASK)) ^ (SKIP | tag)) - 1) >>> 63);
+    }
+
+    /** Removes the tag of a skip of {@code tag}. */
+    static long cancelSkipOf(long entry, long tag) {
+        return entry ^ (tag & -countSkipOf(entry, tag));
+    }
+
     static boolean isSkipOf(long entry, long tag) {
         return (entry & (KIND_MASK | TAG_MASK)) == (SKIP | tag);
     }
@@ -73,12 +83,16 @@ public final class SwipeEntry {
         return (entry & CONTINUATION) != 0;
     }
 
-    static long getAge(long entry) {
-        return entry >>> AGE_SHIFT;
+    /** Returns whether no entry among those whose bitwise OR is {@code entries} is an approval or another swipe. */
+    static boolean hasOnlySkips(long entries) {
+        return (entries & APPROVAL) == 0;
     }
 
-    /** {@code elapsed} is from 0 to {@link #MAX_AGE}. */
-    static long addAge(long entry, long elapsed) {
-        return entry + (Math.min(elapsed, MAX_AGE - getAge(entry)) << AGE_SHIFT);
+    static long getGap(long entry) {
+        return entry >>> GAP_SHIFT;
+    }
+
+    static long setGap(long entry, long gap) {
+        return (entry & ((1L << GAP_SHIFT) - 1)) | Math.min(gap, MAX_GAP) << GAP_SHIFT;
     }
 }

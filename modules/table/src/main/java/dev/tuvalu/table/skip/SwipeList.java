@@ -8,7 +8,8 @@ import java.nio.ByteBuffer;
 
 /**
  * The swipes of one shard's users, as a push and a step carry them. The encoding is pairs of little-endian int64 words: the hash of a
- * user's key and a {@link SwipeEntry}, or the {@link dev.tuvalu.core.cluster.SwipeTime} of the following swipes and 0.
+ * user's key and a {@link SwipeEntry}, or the {@link dev.tuvalu.core.cluster.SwipeTime} of the following swipes and 0. In a step, the gap
+ * of a user's last swipe is 1 if she then has demotions.
  */
 public final class SwipeList {
     public static final int PAIR_BYTES = 2 * Long.BYTES;
@@ -61,6 +62,14 @@ public final class SwipeList {
 
     long getEntry(int pair) {
         return pairs.getWords()[2 * pair + 1];
+    }
+
+    boolean hasDemotions(int pair) {
+        return SwipeEntry.getGap(getEntry(pair)) != 0;
+    }
+
+    void setHasDemotions(int pair, boolean hasDemotions) {
+        pairs.getWords()[2 * pair + 1] = SwipeEntry.setGap(getEntry(pair), hasDemotions ? 1 : 0);
     }
 
     boolean isTime(int pair) {

@@ -17,7 +17,7 @@ class RecordMapTest {
         var random = new SplittableRandom(keyCount);
         var expected = new HashMap<Long, long[]>();
         try (var memory = new TableMemory(1)) {
-            var map = new RecordMap(new TableAllocator(memory, TableMemory.BlockKind.SKIP_RECORD));
+            var map = new RecordMap(new TableAllocator(memory, TableMemory.BlockKind.SKIP_RECORD), 1);
             for (int phase = 0; phase < 8; phase++) {
                 for (int write = 0; write < 3 * keyCount; write++) {
                     long key = random.nextLong(keyCount) - 1;

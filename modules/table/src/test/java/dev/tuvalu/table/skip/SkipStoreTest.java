@@ -165,9 +165,9 @@ class SkipStoreTest {
     }
 
     @Test
-    void recordsExpireWithinAFiftiethOfTheTtlAfterTheLatestSwipe() {
+    void recordsExpireWithinASecondAndAFiftiethOfTheTtlAfterTheLatestSwipe() {
         demoteUsers(0, 8);
-        for (clockMillis = 10; clockMillis <= 5100; clockMillis += 10) {
+        for (clockMillis = 10; clockMillis <= 6130; clockMillis += 10) {
             var retention = new SkipRetention(5000, clockMillis - 10, clockMillis, Long.MAX_VALUE, 0);
             commitSwipes(clockMillis == 2000 ? List.of(createSkip(3, 0)) : List.of(), retention);
             if (clockMillis == 5000) {
@@ -184,7 +184,7 @@ class SkipStoreTest {
     @CsvSource({"10000, 0", "1000000000, 200000"})
     void aFullShardKeepsTheLatestUsersInBoundedMemory(long rowCapacity, long maxMemoryBytes) {
         for (int first = 0; first < 300_000; first += 1000) {
-            clockMillis++;
+            clockMillis += 1024;
             commitSwipes(
                     listRuns(first, first + 1000),
                     new SkipRetention(Long.MAX_VALUE, 0, 0, rowCapacity, maxMemoryBytes));
@@ -192,7 +192,7 @@ class SkipStoreTest {
 
         assertThat(countDemotedUsers(200_000, 300_000)).isEqualTo(100_000);
         assertThat(countDemotedUsers(0, 150_000)).isZero();
-        assertThat(memory.getSkipRecordBytes()).isLessThan(17_000_000);
+        assertThat(memory.getSkipRecordBytes()).isLessThan(36_000_000);
     }
 
     @Test
