@@ -144,13 +144,14 @@ final class RecordMap {
         return isRight ? predictedSlot : findSlot(key);
     }
 
-    /** Loads each cache line of the first {@code minWidth} words of a predicted slot. */
-    long prefetchWords(int slot) {
-        long sum = 0;
-        for (int index = 0; slot != NO_SLOT && index < minWidth; index += BLOCK_ALIGNMENT / Long.BYTES) {
-            sum += block.getWord(slot, index);
-        }
-        return sum;
+    /** Returns the address that {@link #prefetchKey} loads, or {@code fallback} if the map is empty. */
+    long locateKey(long key, long fallback) {
+        return size == 0 ? fallback : block.address + (long) block.getHomeSlot(key) * Long.BYTES;
+    }
+
+    /** Returns the address of the words of a predicted slot, or {@code fallback} for {@link #NO_SLOT}. */
+    long locateWords(int slot, long fallback) {
+        return slot == NO_SLOT ? fallback : block.getWordAddress(slot, 0);
     }
 
     /** Replaces the key's record by {@code length} words from {@code offset}. A length of 0 removes it. */

@@ -6,8 +6,10 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.core.data.KeyRanges;
 import dev.tuvalu.core.proto.SkipChanges;
+import dev.tuvalu.table.memory.NativeMemory;
 import dev.tuvalu.table.memory.TableAllocator;
 import dev.tuvalu.table.memory.TableMemory;
+import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.LongPredicate;
@@ -16,7 +18,13 @@ import java.util.stream.Collectors;
 /** The skip records of one table, by segment. All methods belong to the table's writer thread, except {@link #getDemotions}. */
 public final class SkipStore {
     /** The swipes whose cache misses overlap. */
-    private static final int BLOCK_SIZE = 32;
+    private static final int BLOCK_SIZE = 64;
+
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** Readable memory that is prefetched for an empty map. */
+    private static final long PLACEHOLDER =
+            Arena.global().allocate(2 * CACHE_LINE_BYTES, CACHE_LINE_BYTES).address();
 
     private final boolean hasHistories;
     private final TableMemory memory;
@@ -26,6 +34,7 @@ public final class SkipStore {
     private final SkipHistory history = new SkipHistory();
     private final WordList historyRecords = new WordList();
     private final WordList demotionRecords = new WordList();
+    private final long[] addresses = new long[BLOCK_SIZE];
     private final int[] predictedSlots = new int[BLOCK_SIZE];
     private final SwipeList swipes = new SwipeList();
 
@@ -152,17 +161,23 @@ public final class SkipStore {
         if (start % BLOCK_SIZE != 0) {
             return;
         }
-        int end = Math.min(list.getPairCount(), start + BLOCK_SIZE);
+        int count = Math.min(list.getPairCount() - start, BLOCK_SIZE);
+        for (int index = 0; index < count; index++) {
+            long key = list.getKey(start + index);
+            addresses[index] = selectHistories(key).locateKey(key, PLACEHOLDER);
+        }
+        // The processor overlaps the cache misses only of a short loop without unpredictable branches.
         long sink = 0;
-        for (int pair = start; pair < end; pair++) {
-            sink += selectHistories(list.getKey(pair)).prefetchKey(list.getKey(pair));
+        for (int index = 0; index < count; index++) {
+            sink += NativeMemory.getLong(addresses[index]);
         }
-        for (int pair = start; pair < end; pair++) {
-            predictedSlots[pair - start] = selectHistories(list.getKey(pair)).predictSlot(list.getKey(pair));
+        for (int index = 0; index < count; index++) {
+            long key = list.getKey(start + index);
+            predictedSlots[index] = selectHistories(key).predictSlot(key);
+            addresses[index] = selectHistories(key).locateWords(predictedSlots[index], PLACEHOLDER);
         }
-        // Probing mispredicts branches, which would keep these cache misses from overlapping.
-        for (int pair = start; pair < end; pair++) {
-            sink += selectHistories(list.getKey(pair)).prefetchWords(predictedSlots[pair - start]);
+        for (int index = 0; index < count; index++) {
+            sink += NativeMemory.getLong(addresses[index]) + NativeMemory.getLong(addresses[index] + CACHE_LINE_BYTES);
         }
         prefetchSink = sink;
     }
