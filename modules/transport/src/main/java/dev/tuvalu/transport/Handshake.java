@@ -41,7 +41,7 @@ final class Handshake extends ByteToMessageDecoder {
     static final int MAGIC = 0x54555641;
 
     /** Raised with every change of a message between nodes. */
-    static final int PROTOCOL_VERSION = 5;
+    static final int PROTOCOL_VERSION = 6;
 
     static final int NONCE_BYTES = 32;
     static final int GREETING_BYTES = Integer.BYTES + Integer.BYTES + Byte.BYTES + NONCE_BYTES;
