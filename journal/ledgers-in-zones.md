@@ -31,6 +31,13 @@ therefore counts as a zone of its own, which never stops more writes than the fi
 - `ExhaustiveRecovery` seemed to need no change. With a quorum of 3 its test of the unreachable nodes would have closed a ledger whose tail was in one zone, so `RecoveredTail` substitutes them.
 - The audit took the writable nodes from the placement, which follows ZooKeeper with a delay. A returned node could have reported no misplaced ledger in its first audit. Found by reading.
 
-**Results.** Local clusters of 18 processes at a load average of 60 to 130 on 32 cores, one run each. Under the history checker, the longest acknowledgement was 1.1 s after a
-zone's destruction, 1.1 s with restarts of a trainer and an ingest node during the outage, and 1.7 and 2.2 s with a second zone destroyed just after the first one's return. No check was violated.
-The latency of a 2+1 ledger and the repair at peak load were not measured.
+**Results.** Local clusters of 18 processes on 32 cores, at a load average of 60 to 180 from other work. The history checker found no violation in any zone fault.
+
+| Fault | Longest acknowledgement, one value per run |
+|---|---|
+| A zone's power loss or destruction | 1.1 s, 1.2 s |
+| A trainer and an ingest node restart during the outage | 1.1 s, 2.3 s |
+| A second zone is destroyed just after the first has returned | 1.7 s, 2.2 s |
+| A storage node and a coordinator restart during the outage, which suspends the coordinators' quorum | 6.0 s |
+
+The operator's isolation by packet filters was repeated six times, and the isolated zone acknowledged nothing. The latency of a 2+1 ledger and the repair at peak load were not measured.
