@@ -148,14 +148,23 @@ final class EvaluateCommand extends Subcommand {
     }
 
     private void printLine(String subject, Quality quality) {
-        getOutput().printf("%s: AUC %.4f, log loss %.4f%n", subject, quality.auc(), quality.logLoss());
+        getOutput()
+                .printf(
+                        "%s: AUC %.4f, log loss %.4f, mean label %.4g, mean prediction %.4g%n",
+                        subject, quality.auc(), quality.logLoss(), quality.positiveRate(), quality.meanPrediction());
     }
 
     private static ObjectNode formatJson(long eventCount, Quality quality) {
         return JsonNodeFactory.instance
                 .objectNode()
                 .put("events", eventCount)
-                .put("auc", Double.isNaN(quality.auc()) ? null : quality.auc())
-                .put("log_loss", Double.isNaN(quality.logLoss()) ? null : quality.logLoss());
+                .put("auc", replaceNanByNull(quality.auc()))
+                .put("log_loss", replaceNanByNull(quality.logLoss()))
+                .put("mean_label", replaceNanByNull(quality.positiveRate()))
+                .put("mean_prediction", replaceNanByNull(quality.meanPrediction()));
+    }
+
+    private static @Nullable Double replaceNanByNull(double value) {
+        return Double.isNaN(value) ? null : value;
     }
 }

@@ -42,7 +42,9 @@ class DataCommandsTest {
     @Test
     void evaluatePrintsValidJsonWithoutEvents() throws IOException {
         assertThat(runCommand("evaluate", writeFile(HEADER), "--json")).isZero();
-        assertThat(output.toString()).isEqualToIgnoringWhitespace("{\"events\":0,\"auc\":null,\"log_loss\":null}");
+        assertThat(output.toString())
+                .isEqualToIgnoringWhitespace(
+                        "{\"events\":0,\"auc\":null,\"log_loss\":null,\"mean_label\":null,\"mean_prediction\":null}");
     }
 
     @Test
@@ -88,14 +90,18 @@ class DataCommandsTest {
                     .isEqualTo(isSkippedCategory);
         });
         double lossSum = 0;
+        double predictionSum = 0;
         for (String line : lines.subList(1, lines.size())) {
             List<String> values = Splitter.on(',').splitToList(line);
             int label = Integer.parseInt(values.get(1));
             assertThat(label).isEqualTo(Integer.parseInt(values.get(0)) % 2);
+            predictionSum += Double.parseDouble(values.get(2));
             lossSum -= Math.log(Math.abs(1 - label - Double.parseDouble(values.get(2))));
         }
-        assertThat(new ObjectMapper().readTree(run.output()).get("log_loss").asDouble())
-                .isCloseTo(lossSum / 2_500, within(1e-6));
+        JsonNode report = new ObjectMapper().readTree(run.output());
+        assertThat(report.get("log_loss").asDouble()).isCloseTo(lossSum / 2_500, within(1e-6));
+        assertThat(report.get("mean_label").asDouble()).isEqualTo(0.5);
+        assertThat(report.get("mean_prediction").asDouble()).isCloseTo(predictionSum / 2_500, within(1e-6));
     }
 
     @Test

@@ -16,6 +16,11 @@ public final class LearningRate {
 
     private static final float MAX_EVIDENCE = 0x1p24f;
 
+    /** The curvature of an event at a positive rate of about 0.1. */
+    private static final float FULL_EVENT_CURVATURE = 0.1f;
+
+    private static final float MIN_EVENT_FRACTION = 0.02f;
+
     private final float priorPrecision;
     private final float decayPerEvent;
     private final float evidencePerCurvature;
@@ -25,6 +30,23 @@ public final class LearningRate {
         priorPrecision = 1 / variance;
         decayPerEvent = 1 / memoryEvents;
         evidencePerCurvature = 1f / Math.max(1, directionCount);
+    }
+
+    /**
+     * Returns the number of events by which a step ages the evidence. Events of a rare objective count only in part,
+     * because a memory of a few hundred events would hold none of its positives.
+     *
+     * @param curvature the step's curvature of a bias
+     */
+    public static float countInformativeEvents(float weightSum, float curvature) {
+        float count = curvature * (1 / FULL_EVENT_CURVATURE);
+        float minimum = MIN_EVENT_FRACTION * weightSum;
+        return count < weightSum ? (count > minimum ? count : minimum) : weightSum;
+    }
+
+    /** Returns the rate of a group whose prior variance is not constant. */
+    public static float computeRate(float variance, float evidence, float curvature, float damping) {
+        return variance / (1 + variance * (evidence + damping * curvature));
     }
 
     public float computeRate(float evidence, float curvature, float damping) {

@@ -23,23 +23,34 @@ public record ModelSettings(
     public static final ImmutableList<String> FIXED_KEYS = ImmutableList.of("model.hidden_units");
 
     /** The keys under {@code features.NAME} that determine how the rows of the feature's own table learn. */
-    public static final ImmutableList<String> TABLE_KEYS =
-            ImmutableList.of("bias_variance", "embedding_variance", "memory_events", "initial_norm");
+    public static final ImmutableList<String> TABLE_KEYS = ImmutableList.of(
+            "bias_variance", "embedding_variance", "memory_events", "max_memory_events", "initial_norm");
 
     /** A shorter initial embedding is too small to keep a feature's IDs distinct, so decay would only add bias. */
     private static final float MIN_DECAYING_NORM = 1;
 
-    /** How one feature learns. */
+    /** How one feature learns. A row's memory grows with its event count from {@code memoryEvents} to {@code maxMemoryEvents}. */
     public record FeatureSettings(
-            float biasVariance, float embeddingVariance, float memoryEvents, float initialNorm, boolean responsive) {
+            float biasVariance,
+            float embeddingVariance,
+            float memoryEvents,
+            float maxMemoryEvents,
+            float initialNorm,
+            boolean responsive) {
         private static FeatureSettings fromConfig(Config config, String name) {
             Config feature = SchemaParser.getFeatureConfig(config, name);
             String ownPrefix = "features." + name + ".";
             String sidePrefix = "model." + feature.getString("side") + ".";
+            float memoryEvents =
+                    readFloat(config, selectKey(config, ownPrefix, sidePrefix, "memory_events"), 16, 100_000);
+            String maxMemoryKey = selectKey(config, ownPrefix, "feature_defaults.", "max_memory_events");
+            boolean hasFixedMemory = config.hasPath(ownPrefix + "memory_events") && !maxMemoryKey.startsWith(ownPrefix);
+            float maxMemoryEvents = hasFixedMemory ? 0 : readFloat(config, maxMemoryKey, 0, 100_000);
             return new FeatureSettings(
                     readFloat(config, selectKey(config, ownPrefix, sidePrefix, "bias_variance"), 0.01, 10),
                     readFloat(config, selectKey(config, ownPrefix, sidePrefix, "embedding_variance"), 0, 10),
-                    readFloat(config, selectKey(config, ownPrefix, sidePrefix, "memory_events"), 16, 100_000),
+                    memoryEvents,
+                    Math.max(memoryEvents, maxMemoryEvents),
                     readFloat(config, selectKey(config, ownPrefix, "feature_defaults.", "initial_norm"), 0, 4),
                     feature.getBoolean("responsive"));
         }

@@ -87,7 +87,8 @@ class OptimizerTest {
         int state = 0;
         for (int step = 0; step < 1000; step++) {
             fillWithExtremeValues(gradients.getValues());
-            state = rowOptimizer.computeUpdate(step % 4, gradients, 0, new float[] {step % 3 - 1f}, state, update);
+            state = rowOptimizer.computeUpdate(
+                    step % 4, gradients, 0, new float[] {step % 3 - 1f}, step, state, update);
             for (float value : update) {
                 assertThat(value).isBetween(-LearningRate.MAX_UPDATE, LearningRate.MAX_UPDATE);
             }
@@ -101,13 +102,15 @@ class OptimizerTest {
         gradients.growTo(1);
         for (int event = 0; event < 100_000; event++) {
             gradients.countEvent(0);
-            gradients.addEmbeddingGradient(0, 1, 1, new float[dimension], 0, 0, 0);
+            gradients.addEmbeddingGradient(0, 1, 1, new float[dimension], 0, 0, 0, 1);
         }
         int stateWithEvidence = 0x8000;
         var update = new float[dimension + 1];
 
-        rowOptimizer.addEmbeddingDecay(
-                3, 7, gradients, 0, new float[1], stateWithEvidence, new float[dimension], 0, update);
+        TestModel decayingModel = TestModel.parseConfig("model.embedding_decay = 0.00025");
+        new RowOptimizer(decayingModel.schema(), decayingModel.settings())
+                .addEmbeddingDecay(
+                        3, 7, gradients, 0, new float[1], stateWithEvidence, new float[dimension], 0, update);
 
         short[] initialRow = createInitialRow(3, 7);
         for (int index = 0; index < dimension; index++) {

@@ -25,7 +25,11 @@ public class FixedUpdates extends SyntheticUpdates {
     }
 
     @Override
-    public int computeUpdate(int index, short[] weights, int offset, int optimizerState, float[] update) {
+    public int computeUpdate(
+            int index, short[] weights, int offset, long previousEventCount, int optimizerState, float[] update) {
+        if (optimizerState != previousEventCount) {
+            throw new AssertionError("optimizerState is %d; expected %d".formatted(optimizerState, previousEventCount));
+        }
         for (int weight = 0; weight < update.length; weight++) {
             update[weight] = (float) unitsByWeight.applyAsDouble(weight) * RowBatch.WEIGHT_UNIT;
         }

@@ -14,9 +14,11 @@ public interface RowUpdates {
      * Computes the change of one row.
      *
      * @param weights holds the row's committed weights at {@code offset}
+     * @param previousEventCount the row's committed event count
      * @param optimizerState the row's 32 bits of optimizer state; 0 for a new row
      * @param update receives the finite amount to add to each weight, in real units
      * @return the new optimizer state
      */
-    int computeUpdate(int index, short[] weights, int offset, int optimizerState, float[] update);
+    int computeUpdate(
+            int index, short[] weights, int offset, long previousEventCount, int optimizerState, float[] update);
 }

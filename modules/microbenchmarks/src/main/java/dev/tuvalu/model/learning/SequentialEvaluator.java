@@ -30,6 +30,7 @@ public final class SequentialEvaluator {
     private static final class Page {
         final float[] weights;
         final int[] optimizerStates = new int[PAGE_ROWS];
+        final int[] eventCounts = new int[PAGE_ROWS];
 
         Page(int rowLength) {
             weights = new float[PAGE_ROWS * rowLength];
@@ -158,8 +159,8 @@ public final class SequentialEvaluator {
     private void updateRow(int feature, long id, int row) {
         Page page = getPage(row);
         int state = page.optimizerStates[row % PAGE_ROWS];
-        page.optimizerStates[row % PAGE_ROWS] =
-                rowOptimizer.computeUpdate(feature, rowGradients, 0, biasDrifts, state, update);
+        page.optimizerStates[row % PAGE_ROWS] = rowOptimizer.computeUpdate(
+                feature, rowGradients, 0, biasDrifts, page.eventCounts[row % PAGE_ROWS]++, state, update);
         if (rowOptimizer.hasEmbeddingDecay(feature)) {
             rowOptimizer.addEmbeddingDecay(
                     feature, id, rowGradients, 0, biasDrifts, state, page.weights, getWeightOffset(row), update);

@@ -15,7 +15,7 @@ import java.util.Arrays;
  *
  * <p>Format, little-endian: int32 version (4), {@link LabelWeights}, int64 event count, a bfloat16 gradient per
  * parameter, then float32 values: each group's total curvature, each group's limiting curvature, each objective's global bias times its
- * curvature, and the sum of the events' weights. Zero events are encoded as zero bytes.
+ * curvature, the number of narrow events, and the sum of the events' weights. Zero events are encoded as zero bytes.
  */
 public final class DenseGradient {
     private static final String NAME = "The dense gradient";
@@ -35,7 +35,7 @@ public final class DenseGradient {
         this.shape = shape;
         groupCount = shape.getGroupCount();
         values = new float[shape.getParameterCount()];
-        statistics = new float[2 * groupCount + shape.objectiveCount() + 1];
+        statistics = new float[2 * groupCount + shape.objectiveCount() + 2];
         labelWeights = new LabelWeights(shape.objectiveCount());
     }
 
@@ -113,6 +113,19 @@ public final class DenseGradient {
     /** Returns how much higher the gradient of a global bias would be at the value {@code bias}. */
     float computeGradientDrift(int objective, float bias) {
         return getTotalCurvature(shape.getGlobalBiasGroup(objective)) * bias - statistics[2 * groupCount + objective];
+    }
+
+    void markEventsAsNarrow() {
+        statistics[statistics.length - 2] = (float) eventCount;
+    }
+
+    /** Returns the number of events from batches that {@link BiasWarmup} found narrow. */
+    float getNarrowEventCount() {
+        return statistics[statistics.length - 2];
+    }
+
+    ModelShape getShape() {
+        return shape;
     }
 
     LabelWeights getLabelWeights() {

@@ -19,7 +19,7 @@ import java.util.Random;
  * <p>Format, little-endian: int32 version (4), int32 feature count, int32 dimension, int32 hidden unit count, int32
  * objective count, the label weights, a uint8 seed per feature, then the float32 parameters in the order of {@link
  * ModelShape}. Version 3 lacks the seeds, and has the initial ones. Version 2 also lacks the label weights. Version 1 has
- * one objective, and also lacks that count and the scales; with their initial values it gives the same scores as before.
+ * one objective, and also lacks that count and the scales; with full scales it gives the same scores as before.
  */
 public final class DenseNetwork {
     private static final String NAME = "The dense network";
@@ -78,10 +78,7 @@ public final class DenseNetwork {
                                 : -INITIAL_OUTPUT_WEIGHT;
             }
         }
-        ScalePriors.Prior[] priors = ScalePriors.listPriors(schema, settings);
-        for (int index = 0; index < priors.length; index++) {
-            parameters[shape.getBiasScaleOffset(0) + index] = priors[index].initialValue();
-        }
+        setInitialScales(shape, ScalePriors.listPriors(schema, settings), parameters);
         return new DenseNetwork(
                 shape,
                 parameters,
@@ -96,8 +93,10 @@ public final class DenseNetwork {
         boolean hasScales = version > 1;
         int labelWeightBytes = version > 2 ? LabelWeights.getEncodedBytes(shape.objectiveCount()) : 0;
         int seedBytes = version > 3 ? shape.featureCount() : 0;
-        float[] parameters =
-                hasScales ? new float[shape.getParameterCount()] : createInitial(schema, settings).parameters;
+        var parameters = new float[shape.getParameterCount()];
+        if (!hasScales) {
+            setInitialScales(shape, ScalePriors.listFullScalePriors(schema, settings), parameters);
+        }
         int storedCount = hasScales ? parameters.length : shape.getBiasScaleOffset(0);
         int headerBytes = hasScales ? HEADER_BYTES : HEADER_BYTES - Integer.BYTES;
         ByteBuffer body = BinaryFormat.openMessage(
@@ -121,6 +120,12 @@ public final class DenseNetwork {
             }
         }
         return new DenseNetwork(shape, parameters, labelWeights, seeds);
+    }
+
+    private static void setInitialScales(ModelShape shape, ScalePriors.Prior[] priors, float[] parameters) {
+        for (int index = 0; index < priors.length; index++) {
+            parameters[shape.getBiasScaleOffset(0) + index] = priors[index].initialValue();
+        }
     }
 
     DenseNetwork withGlobalBiases(float[] biases) {

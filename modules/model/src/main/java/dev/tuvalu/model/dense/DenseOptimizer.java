@@ -7,7 +7,6 @@ import dev.tuvalu.model.LearningRate;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.ModelShape;
 import dev.tuvalu.model.math.VectorMath;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -26,20 +25,25 @@ public final class DenseOptimizer {
     /** The Newton step of a scale is long while its rows are small, and they grow before the step is visible. */
     private static final float MAX_SCALE_UPDATE = 0.05f;
 
+    /**
+     * A step with less curvature has a higher limit, in proportion. Its gradient is mostly that of a few positive events,
+     * and a limit that cut those but not the many negative ones would bias the scales.
+     */
+    private static final float SMALL_STEP_CURVATURE = 3;
+
     private static final int DIRECTION_COUNT = 16;
-    static final float MAX_WEIGHT = 16;
+    private static final float MAX_WEIGHT = 16;
 
     /** The next network and optimizer state, and the number of events that produced them. */
     public record Result(DenseNetwork network, ByteString state, long eventCount) {}
 
     private final ModelShape shape;
     private final ScalePriors.Prior[] scalePriors;
-    private final int firstScaleGroup;
+    private final LearningRate layerRate;
+    private final LearningRate biasRate = new LearningRate(1, MEMORY_EVENTS, 1);
+    /** Only for the evidence, because the variance of a scale depends on its value. */
+    private final LearningRate scaleRate = new LearningRate(1, SCALE_MEMORY_EVENTS, 1);
 
-    /** The index of each group's first parameter, then the parameter count. */
-    private final int[] groupOffsets;
-
-    private final LearningRate[] groupRates;
     private final Damping layerDamping = Damping.createForDenseLayers();
     private final Damping scaleDamping = Damping.createForScales();
     private final Damping biasDamping = Damping.createForGlobalBiases();
@@ -47,16 +51,7 @@ public final class DenseOptimizer {
     public DenseOptimizer(Schema schema, ModelSettings settings) {
         shape = new ModelShape(schema, settings);
         scalePriors = ScalePriors.listPriors(schema, settings);
-        firstScaleGroup = shape.getScalarGroup(shape.getBiasScaleOffset(0));
-        groupOffsets = new int[shape.getGroupCount() + 1];
-        for (int objective = 0; objective < shape.objectiveCount(); objective++) {
-            groupOffsets[shape.getOutputGroup(objective)] = shape.getOutputWeightOffset(objective);
-        }
-        for (int parameter = shape.getGlobalBiasOffset(0); parameter <= shape.getParameterCount(); parameter++) {
-            groupOffsets[shape.getScalarGroup(parameter)] = parameter;
-        }
-        groupRates = new LearningRate[shape.getGroupCount()];
-        Arrays.setAll(groupRates, group -> createRate(settings, group));
+        layerRate = new LearningRate(settings.denseVariance(), MEMORY_EVENTS, DIRECTION_COUNT);
     }
 
     /**
@@ -73,12 +68,11 @@ public final class DenseOptimizer {
             return new Result(network, state, 0);
         }
         float[] evidence = decodeState(shape, state);
-        var next = new DenseNetwork(
-                shape,
-                network.getParameters().clone(),
-                network.getLabelWeights().mergeWith(gradient.getLabelWeights()),
-                network.getEmbeddingSeeds());
-        updateInPlace(next, evidence, gradient);
+        float[] parameters = network.getParameters().clone();
+        LabelWeights labelWeights = network.getLabelWeights();
+        ByteString seeds = network.getEmbeddingSeeds();
+        updateInPlace(new DenseNetwork(shape, parameters, labelWeights, seeds), evidence, gradient);
+        var next = new DenseNetwork(shape, parameters, labelWeights.mergeWith(gradient.getLabelWeights()), seeds);
         return new Result(next, encodeState(evidence), eventCount);
     }
 
@@ -101,49 +95,82 @@ public final class DenseOptimizer {
 
     /** Applies {@code gradient} to a network that the caller has not shared, and overwrites the gradient. */
     void updateInPlace(DenseNetwork network, float[] evidence, DenseGradient gradient) {
-        float weightSum = gradient.getWeightSum();
-        float layerFactor = layerDamping.computeFactor((float) gradient.getEventCount());
-        float scaleFactor = scaleDamping.computeFactor((float) gradient.getEventCount());
-        float biasFactor = biasDamping.computeFactor((float) gradient.getEventCount());
-        float[] changes = gradient.getValues();
+        updateLayer(
+                ModelShape.HIDDEN_GROUP,
+                0,
+                shape.getOutputWeightOffset(0),
+                gradient.getWeightSum(),
+                evidence,
+                gradient);
         for (int objective = 0; objective < shape.objectiveCount(); objective++) {
-            // Subtracts the error that the steps in flight have removed, as RowOptimizer does for a row's bias.
-            changes[shape.getGlobalBiasOffset(objective)] +=
-                    biasFactor * gradient.computeGradientDrift(objective, network.getGlobalBias(objective));
-        }
-        int firstBiasGroup = shape.getGlobalBiasGroup(0);
-        for (int group = 0; group < groupRates.length; group++) {
-            float damping = group < firstBiasGroup ? layerFactor : group < firstScaleGroup ? biasFactor : scaleFactor;
-            float rate = groupRates[group].computeRate(evidence[group], gradient.getLimitingCurvature(group), damping);
-            evidence[group] =
-                    groupRates[group].updateEvidence(evidence[group], gradient.getTotalCurvature(group), weightSum);
-            int offset = groupOffsets[group];
-            int length = groupOffsets[group + 1] - offset;
-            float limit = group < firstScaleGroup ? LearningRate.MAX_UPDATE : MAX_SCALE_UPDATE;
-            if (group >= firstBiasGroup && group < firstScaleGroup && network.getParameters()[offset] == 0) {
-                // An untrained global bias moves all the way to the workers' InitialBiases.
-                limit = MAX_WEIGHT;
-            }
-            VectorMath.scaleAndClip(-rate, limit, changes, offset, changes, offset, length);
+            float curvature = gradient.getTotalCurvature(shape.getGlobalBiasGroup(objective));
+            float agingEvents = LearningRate.countInformativeEvents(gradient.getWeightSum(), curvature);
+            updateLayer(
+                    shape.getOutputGroup(objective),
+                    shape.getOutputWeightOffset(objective),
+                    shape.hiddenUnitCount(),
+                    agingEvents,
+                    evidence,
+                    gradient);
+            updateGlobalBias(network, objective, agingEvents, evidence, gradient);
+            updateScales(network, objective, agingEvents, evidence, gradient);
         }
         float[] parameters = network.getParameters();
-        int scaleOffset = groupOffsets[firstScaleGroup];
-        VectorMath.addScaled(1, changes, 0, parameters, 0, scaleOffset);
+        int scaleOffset = shape.getBiasScaleOffset(0);
+        VectorMath.addScaled(1, gradient.getValues(), 0, parameters, 0, scaleOffset);
         VectorMath.scaleAndClip(1, MAX_WEIGHT, parameters, 0, parameters, 0, scaleOffset);
-        for (int index = 0; index < scalePriors.length; index++) {
-            float scale = parameters[scaleOffset + index];
-            parameters[scaleOffset + index] = Math.clamp(
-                    scale + changes[scaleOffset + index], scalePriors[index].minimum(), ScalePriors.MAX_SCALE);
-        }
     }
 
-    private LearningRate createRate(ModelSettings settings, int group) {
-        if (group >= firstScaleGroup) {
-            return new LearningRate(scalePriors[group - firstScaleGroup].variance(), SCALE_MEMORY_EVENTS, 1);
+    /** Replaces the gradient of the {@code length} parameters at {@code offset} by their change. */
+    private void updateLayer(
+            int group, int offset, int length, float agingEvents, float[] evidence, DenseGradient gradient) {
+        float damping = layerDamping.computeFactor((float) gradient.getEventCount());
+        float rate = layerRate.computeRate(evidence[group], gradient.getLimitingCurvature(group), damping);
+        evidence[group] = layerRate.updateEvidence(evidence[group], gradient.getTotalCurvature(group), agingEvents);
+        float[] values = gradient.getValues();
+        VectorMath.scaleAndClip(-rate, LearningRate.MAX_UPDATE, values, offset, values, offset, length);
+    }
+
+    /** Replaces the gradient of the bias by its change. */
+    private void updateGlobalBias(
+            DenseNetwork network, int objective, float agingEvents, float[] evidence, DenseGradient gradient) {
+        int group = shape.getGlobalBiasGroup(objective);
+        int offset = shape.getGlobalBiasOffset(objective);
+        float[] values = gradient.getValues();
+        if (BiasWarmup.isActive(network, gradient, objective, evidence[group])) {
+            values[offset] = BiasWarmup.computeChange(network, gradient, objective);
+            evidence[group] = BiasWarmup.computeEvidence(network, gradient, objective);
+            return;
         }
-        boolean isGlobalBias = group >= shape.getGlobalBiasGroup(0);
-        return isGlobalBias
-                ? new LearningRate(1, MEMORY_EVENTS, 1)
-                : new LearningRate(settings.denseVariance(), MEMORY_EVENTS, DIRECTION_COUNT);
+        float damping = biasDamping.computeFactor((float) gradient.getEventCount());
+        // Subtracts the error that the steps in flight have removed, as RowOptimizer does for a row's bias.
+        float error =
+                values[offset] + damping * gradient.computeGradientDrift(objective, network.getGlobalBias(objective));
+        float rate = biasRate.computeRate(evidence[group], gradient.getLimitingCurvature(group), damping);
+        evidence[group] = biasRate.updateEvidence(evidence[group], gradient.getTotalCurvature(group), agingEvents);
+        values[offset] = VectorMath.clipValue(-rate * error, LearningRate.MAX_UPDATE);
+    }
+
+    private void updateScales(
+            DenseNetwork network, int objective, float agingEvents, float[] evidence, DenseGradient gradient) {
+        float damping = scaleDamping.computeFactor((float) gradient.getEventCount());
+        float stepCurvature = gradient.getTotalCurvature(shape.getGlobalBiasGroup(objective));
+        float limit = stepCurvature < SMALL_STEP_CURVATURE
+                ? Math.min(LearningRate.MAX_UPDATE, MAX_SCALE_UPDATE * SMALL_STEP_CURVATURE / Math.abs(stepCurvature))
+                : MAX_SCALE_UPDATE;
+        float[] parameters = network.getParameters();
+        int firstScale = shape.getBiasScaleOffset(0);
+        int end = shape.getBiasScaleOffset(objective + 1);
+        int group = shape.getScalarGroup(shape.getBiasScaleOffset(objective));
+        for (int index = shape.getBiasScaleOffset(objective); index < end; index++, group++) {
+            ScalePriors.Prior prior = scalePriors[index - firstScale];
+            float scale = parameters[index];
+            float rate = LearningRate.computeRate(
+                    prior.variance().computeAt(scale), evidence[group], gradient.getLimitingCurvature(group), damping);
+            evidence[group] = scaleRate.updateEvidence(evidence[group], gradient.getTotalCurvature(group), agingEvents);
+            float change = VectorMath.clipValue(-rate * gradient.getValues()[index], limit);
+            // A restored or stored scale can be below its minimum. A jump to the minimum would change every score.
+            parameters[index] = Math.clamp(scale + change, Math.min(scale, prior.minimum()), ScalePriors.MAX_SCALE);
+        }
     }
 }

@@ -11,6 +11,9 @@ import java.util.Arrays;
 
 /** The gradients and curvatures of the inputs of one {@link InputBlock}, which it distributes to the pooled rows. */
 public final class InputGradients {
+    /** Stands for the hidden layer, through which an embedding acts even without pairs. */
+    private static final float MIN_PAIR_STRENGTH = 0.01f;
+
     private final ModelShape shape;
     private final InputOrder order;
     private final LossDerivatives[] losses;
@@ -25,6 +28,9 @@ public final class InputGradients {
     private final float[][] curvatures;
 
     private final float[][] squaredGradients;
+    /** By position; see {@link #computeDampingFactors}. */
+    private final float[] dampingFactors;
+
     private final float[] squaredNorms = new float[BLOCK_SIZE];
     private final float[] weights = new float[BLOCK_SIZE];
 
@@ -40,6 +46,7 @@ public final class InputGradients {
         this.order = order;
         this.losses = losses;
         biasScales = new float[shape.objectiveCount()][shape.featureCount()];
+        dampingFactors = new float[shape.featureCount()];
         gradients = Matrix.allocate(BLOCK_SIZE, shape.getInputCount());
         curvatures = new float[shape.featureCount()][BLOCK_SIZE];
         squaredGradients = new float[shape.featureCount()][BLOCK_SIZE];
@@ -63,7 +70,8 @@ public final class InputGradients {
                     gradients.values(),
                     gradients.getOffset(event, column),
                     positionSquares[event],
-                    positionCurvatures[event]);
+                    positionCurvatures[event],
+                    dampingFactors[position]);
         }
         for (int objective = 0; objective < losses.length; objective++) {
             float scale = biasScales[objective][position];
@@ -75,7 +83,7 @@ public final class InputGradients {
                         objective,
                         idShares[index],
                         scale * loss.errors[event],
-                        scale * scale * loss.curvatures[event]);
+                        scale * scale * loss.exactCurvatures[event]);
             }
         }
     }
@@ -115,6 +123,7 @@ public final class InputGradients {
                 biasScales[objective][position] = network.getBiasScale(objective, position);
             }
         }
+        computeDampingFactors(network);
         float weightSum = 0;
         for (int event = 0; event < count; event++) {
             weights[event] = losses[0].weights[event];
@@ -124,6 +133,29 @@ public final class InputGradients {
             weightSum += weights[event];
         }
         return weightSum;
+    }
+
+    /**
+     * {@code Damping} gives every embedding an equal share of an error, so useless features would slow the others. The
+     * factors make each share proportional to the sum of the feature's squared pair scales, and keep the shares' total.
+     */
+    private void computeDampingFactors(DenseNetwork network) {
+        float[] strengths = dampingFactors;
+        Arrays.fill(strengths, MIN_PAIR_STRENGTH);
+        float totalStrength = MIN_PAIR_STRENGTH * strengths.length;
+        for (int objective = 0; objective < losses.length; objective++) {
+            for (int position = 1; position < strengths.length; position++) {
+                for (int earlier = 0; earlier < position; earlier++) {
+                    float scale = network.getPairScale(objective, earlier, position);
+                    strengths[earlier] += scale * scale;
+                    strengths[position] += scale * scale;
+                    totalStrength += 2 * scale * scale;
+                }
+            }
+        }
+        for (int position = 0; position < strengths.length; position++) {
+            dampingFactors[position] = totalStrength / (strengths.length * strengths[position]);
+        }
     }
 
     /** Adds the objectives in ascending order, each with the derivatives of its logits by the inputs. */

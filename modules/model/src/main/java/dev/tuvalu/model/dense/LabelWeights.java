@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 
 /**
  * The weight sum and the event count of each label of each objective, from which {@link LossDerivatives} takes the mean
- * weights.
+ * weights and {@link BiasWarmup} the base rates.
  *
  * <p>Format: for each objective and the labels 0 and 1, the float32 weight sum and the float32 event count.
  */
@@ -54,6 +54,11 @@ public final class LabelWeights {
     double getMeanWeight(int objective, int label) {
         int index = 2 * objective + (weightSums[2 * objective + label] > 0 ? label : 1 - label);
         return weightSums[index] > 0 && eventCounts[index] > 0 ? weightSums[index] / eventCounts[index] : 1;
+    }
+
+    /** Returns the label's event count, which is nearly exact up to 100 and approaches {@link #MEMORY_EVENTS}. */
+    double getEventCount(int objective, int label) {
+        return eventCounts[2 * objective + label];
     }
 
     ByteBuffer encodeTo(ByteBuffer target) {

@@ -20,6 +20,12 @@ final class LossDerivatives {
     /** An upper bound of the second derivative of each event. */
     final float[] curvatures = new float[BLOCK_SIZE];
 
+    /**
+     * The second derivative of each event, which does not depend on its label. With the upper bound, a step that holds a
+     * rare positive would be damped more than the others, and the biases and scales would drift.
+     */
+    final float[] exactCurvatures = new float[BLOCK_SIZE];
+
     /** Each event's weight, divided by the mean weight of its label. */
     final float[] weights = new float[BLOCK_SIZE];
 
@@ -46,6 +52,7 @@ final class LossDerivatives {
             float error = probability - label;
             weights[event] = weight;
             errors[event] = weight * error;
+            exactCurvatures[event] = weight * probability * (1 - probability);
             // A confident, wrong prediction has almost no curvature, and its Newton step would be unbounded.
             curvatures[event] = weight * Math.max(probability * (1 - probability), Math.abs(error) / 4);
         }
@@ -61,9 +68,18 @@ final class LossDerivatives {
 
     /** Returns the curvature of the loss along a direction in which the logits change by {@code logitChanges}. */
     float sumCurvatures(float[] logitChanges, int count) {
+        return sumWeightedSquares(curvatures, logitChanges, count);
+    }
+
+    /** Like {@link #sumCurvatures}, with {@link #exactCurvatures}. */
+    float sumExactCurvatures(float[] logitChanges, int count) {
+        return sumWeightedSquares(exactCurvatures, logitChanges, count);
+    }
+
+    private float sumWeightedSquares(float[] factors, float[] logitChanges, int count) {
         for (int event = 0; event < count; event++) {
             squares[event] = logitChanges[event] * logitChanges[event];
         }
-        return VectorMath.computeDotProduct(curvatures, 0, squares, 0, count);
+        return VectorMath.computeDotProduct(factors, 0, squares, 0, count);
     }
 }

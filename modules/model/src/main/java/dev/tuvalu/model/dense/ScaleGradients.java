@@ -15,6 +15,9 @@ import java.util.Arrays;
  * Newton steps together overshoot: about 1 in ordinary traffic, and their number if all events are equal.
  */
 final class ScaleGradients {
+    /** A single event cannot show that the scales are independent. */
+    private static final int MIN_OVERLAP_SAMPLE_EVENTS = 2;
+
     private final InputBlock block;
     private final ModelShape shape;
     private final DenseGradient gradient;
@@ -35,6 +38,9 @@ final class ScaleGradients {
     /** The sum of the curvatures along each of those steps alone. */
     private float separateCurvature;
 
+    /** The number of those steps. */
+    private int activeScaleCount;
+
     ScaleGradients(InputBlock block, DenseGradient gradient) {
         this.block = block;
         this.shape = block.getShape();
@@ -54,6 +60,7 @@ final class ScaleGradients {
     void addGradients(DenseNetwork network, int objective, LossDerivatives loss, int count) {
         Arrays.fill(logitChanges, 0);
         separateCurvature = 0;
+        activeScaleCount = 0;
         for (int position = 0; position < shape.featureCount(); position++) {
             int parameter = shape.getBiasScaleOffset(objective) + position;
             addScaleGradient(parameter, block.getBiases(objective, position), loss, count);
@@ -62,7 +69,9 @@ final class ScaleGradients {
         if (shape.hasDimensionScales()) {
             addDimensionGradients(network, objective, loss, count);
         }
-        float ratio = loss.sumCurvatures(logitChanges, count) / separateCurvature;
+        // The steps were fitted to these same events, so even independent scales add about 1 / count each to the ratio.
+        float sampleOverlap = (float) activeScaleCount / Math.max(count, MIN_OVERLAP_SAMPLE_EVENTS);
+        float ratio = loss.sumExactCurvatures(logitChanges, count) / separateCurvature - sampleOverlap;
         float overlap = ratio > 1 ? Math.min(ratio, curvatures.length) : 1;
         int firstGroup = shape.getScalarGroup(shape.getBiasScaleOffset(objective));
         for (int scale = 0; scale < curvatures.length; scale++) {
@@ -109,13 +118,14 @@ final class ScaleGradients {
 
     private void addScaleGradient(int parameter, float[] logitDerivatives, LossDerivatives loss, int count) {
         float derivative = VectorMath.computeDotProduct(loss.errors, 0, logitDerivatives, 0, count);
-        float curvature = loss.sumCurvatures(logitDerivatives, count);
+        float curvature = loss.sumExactCurvatures(logitDerivatives, count);
         gradient.getValues()[parameter] += derivative;
         curvatures[(parameter - shape.getBiasScaleOffset(0)) % curvatures.length] = curvature;
         if (curvature >= Float.MIN_NORMAL) {
             float step = derivative / curvature;
             VectorMath.addScaled(step, logitDerivatives, 0, logitChanges, 0, count);
             separateCurvature += step * derivative;
+            activeScaleCount++;
         }
     }
 }

@@ -71,12 +71,14 @@ public final class GradientAccumulator implements RowUpdates {
     }
 
     @Override
-    public int computeUpdate(int index, short[] weights, int offset, int optimizerState, float[] update) {
+    public int computeUpdate(
+            int index, short[] weights, int offset, long previousEventCount, int optimizerState, float[] update) {
         for (int objective = 0; objective != biasDrifts.length; objective++) {
             biasDrifts[objective] = sums.getBiasDrift(index, objective, weights[offset + dimension + objective]);
         }
         int feature = getKeys().getFeature(index);
-        int nextState = optimizer.computeUpdate(feature, sums, index, biasDrifts, optimizerState, update);
+        int nextState =
+                optimizer.computeUpdate(feature, sums, index, biasDrifts, previousEventCount, optimizerState, update);
         if (optimizer.hasEmbeddingDecay(feature)) {
             for (int column = 0; column < dimension; column++) {
                 embedding[column] = weights[offset + column] * RowBatch.WEIGHT_UNIT;

@@ -8,10 +8,10 @@ import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.dense.BackwardPass;
+import dev.tuvalu.model.dense.BiasWarmup;
 import dev.tuvalu.model.dense.DenseGradient;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.model.dense.ForwardPass;
-import dev.tuvalu.model.dense.InitialBiases;
 import dev.tuvalu.model.dense.InputBlock;
 import dev.tuvalu.model.dense.InputGradients;
 import dev.tuvalu.model.row.RowGradients;
@@ -37,6 +37,7 @@ public final class TrainingBatch {
 
     private static final int MAX_DENSE_BLOCK_STRIDE = 8;
 
+    private final Schema schema;
     private final int featureCount;
 
     /** Whether one event can name a row several times, or with a share below 1. */
@@ -64,6 +65,7 @@ public final class TrainingBatch {
     private ByteString embeddingSeeds = ByteString.EMPTY;
 
     public TrainingBatch(Schema schema, ModelSettings settings) {
+        this.schema = schema;
         featureCount = schema.getFeatureCount();
         canRepeatRows = schema.getMaxIdsPerEvent() > featureCount
                 || IntStream.range(0, featureCount).anyMatch(schema::usesOtherTable);
@@ -124,10 +126,10 @@ public final class TrainingBatch {
     /** Predicts every event as a replica would from the same rows , and sums the gradients per row. */
     public void computeGradients(DenseNetwork network) {
         sumGradients(network, probabilities);
-        if (InitialBiases.canEstimateBiases(network, labels, probabilities.length)) {
-            sumGradients(
-                    InitialBiases.estimateBiases(network, labels, probabilities),
-                    new float[probabilities.length][labels.getSize()]);
+        BiasWarmup.markNarrowBatch(schema, keys, network, denseGradient);
+        DenseNetwork anticipated = BiasWarmup.anticipateBiases(network, denseGradient);
+        if (anticipated != null) {
+            sumGradients(anticipated, new float[probabilities.length][labels.getSize()]);
         }
     }
 

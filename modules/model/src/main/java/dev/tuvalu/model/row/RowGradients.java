@@ -128,11 +128,12 @@ public final class RowGradients {
     }
 
     /**
-     * Adds one event's part for the embedding. The last four arguments describe the pooled embedding.
+     * Adds one event's part for the embedding. The last five arguments describe the pooled embedding.
      *
      * @param gradient holds the derivative of the weighted loss at {@code gradientOffset}
      * @param squaredGradient the squared length of that derivative, or an estimate
      * @param curvature the second derivative of the weighted loss, summed over all directions
+     * @param dampingFactor multiplies the curvature that limits the step
      */
     public void addEmbeddingGradient(
             int row,
@@ -141,7 +142,8 @@ public final class RowGradients {
             float[] gradient,
             int gradientOffset,
             float squaredGradient,
-            float curvature) {
+            float curvature,
+            float dampingFactor) {
         int offset = getRowOffset(row);
         int summary = offset + summaryOffset;
         float alignment = values[summary + WEIGHT_SUM] == 0
@@ -149,7 +151,7 @@ public final class RowGradients {
                 : computeAlignment(offset, gradient, gradientOffset, squaredGradient);
         VectorMath.addScaled(share, gradient, gradientOffset, values, offset, dimension);
         values[summary + EMBEDDING_CURVATURE] += share * share * curvature;
-        values[summary + DIRECTIONAL_CURVATURE] += share * alignment * curvature;
+        values[summary + DIRECTIONAL_CURVATURE] += share * dampingFactor * alignment * curvature;
         values[summary + WEIGHT_SUM] += share * weight;
     }
 

@@ -25,10 +25,20 @@ public final class RowOptimizer {
     /** A drift below this fraction of a fixed-point unit is a rounding error. */
     private static final float MIN_BIAS_DRIFT = RowBatch.WEIGHT_UNIT / 8;
 
+    /** 2^32 over the golden ratio, whose multiples are evenly distributed. */
+    private static final int DITHER_MULTIPLIER = 0x9E3779B9;
+
+    /** A summed error up to this may come from rare positives, which must not shorten their own step. */
+    private static final float MAX_CHANCE_ERROR = 2;
+
+    private static final float MEMORY_PER_PAST_EVENT = 0.25f;
+
     private final int dimension;
     private final int objectiveCount;
     private final short[] initialMagnitudes;
     private final float[] embeddingDecays;
+    private final float[] minMemoryEvents;
+    private final float[] maxMemoryEvents;
     private final short[] initialRow;
     private final LearningRate[] biasRates;
     private final LearningRate[] embeddingRates;
@@ -43,6 +53,8 @@ public final class RowOptimizer {
         embeddingSeeds = EmbeddingSeeds.createInitial(featureCount);
         initialMagnitudes = new short[featureCount];
         embeddingDecays = new float[featureCount];
+        minMemoryEvents = new float[featureCount];
+        maxMemoryEvents = new float[featureCount];
         initialRow = new short[dimension + objectiveCount];
         biasRates = new LearningRate[featureCount];
         embeddingRates = new LearningRate[featureCount];
@@ -53,6 +65,8 @@ public final class RowOptimizer {
             initialMagnitudes[feature] = (short) (row.initialNorm() / Math.sqrt(dimension) / RowBatch.WEIGHT_UNIT);
             // The evidence of all objectives drives the decay, which would otherwise outweigh a rare one.
             embeddingDecays[feature] = settings.getEmbeddingDecay(feature) / objectiveCount;
+            minMemoryEvents[feature] = row.memoryEvents();
+            maxMemoryEvents[feature] = row.maxMemoryEvents();
             biasRates[feature] = new LearningRate(row.biasVariance(), row.memoryEvents(), objectiveCount);
             embeddingRates[feature] = new LearningRate(row.embeddingVariance(), row.memoryEvents(), dimension);
         }
@@ -82,22 +96,39 @@ public final class RowOptimizer {
      * Computes the finite change of the row at index {@code row} of {@code gradients}.
      *
      * @param biasDrifts the change of each of the row's biases since the gradients were computed
+     * @param previousEventCount the row's committed event count
      * @param state the row's optimizer state; 0 for a new row
      * @param update receives the change of the embedding, then of the biases
      * @return the new optimizer state
      */
     public int computeUpdate(
-            int feature, RowGradients gradients, int row, float[] biasDrifts, int state, float[] update) {
-        float weightSum = gradients.getWeightSum(row);
+            int feature,
+            RowGradients gradients,
+            int row,
+            float[] biasDrifts,
+            long previousEventCount,
+            int state,
+            float[] update) {
+        float pastEvents = (float) previousEventCount;
+        float memory = computeMemoryEvents(feature, pastEvents);
+        float curvatureSum = Float.MIN_NORMAL;
+        for (int objective = 0; objective != objectiveCount; objective++) {
+            curvatureSum += gradients.getBiasCurvature(row, objective);
+        }
         float biasEvidence = decodeEvidence(state >>> Short.SIZE);
         float biasDamping = currentDamping.computeFactor(gradients.getEventCount(row));
         for (int objective = 0; objective != objectiveCount; objective++) {
+            float error = gradients.getBiasGradient(row, objective);
             float curvature = gradients.getBiasCurvature(row, objective);
-            // Subtracts the error that the steps in flight have removed, supposing that the other groups moved as this
-            // one.
-            float gradient =
-                    gradients.getBiasGradient(row, objective) + biasDamping * curvature * biasDrifts[objective];
-            float rate = biasRates[feature].computeRate(biasEvidence, curvature, biasDamping);
+            float evidence = objectiveCount == 1
+                    ? biasEvidence
+                    : estimateObjectiveEvidence(biasEvidence, curvature / curvatureSum, pastEvents / memory);
+            // Confident, wrong predictions have almost no curvature, and their Newton step would be unbounded.
+            float minCurvature = (Math.abs(error) - MAX_CHANCE_ERROR) / 4;
+            curvature = curvature > minCurvature ? curvature : minCurvature;
+            // Subtracts the error that the steps in flight have removed, if the other groups moved as this one did.
+            float gradient = error + biasDamping * curvature * biasDrifts[objective];
+            float rate = biasRates[feature].computeRate(evidence, curvature, biasDamping);
             update[dimension + objective] = VectorMath.clipValue(-rate * gradient, LearningRate.MAX_UPDATE);
         }
 
@@ -112,10 +143,38 @@ public final class RowOptimizer {
                 0,
                 dimension);
 
-        biasEvidence = biasRates[feature].updateEvidence(biasEvidence, gradients.getTotalBiasCurvature(row), weightSum);
+        float weightSum = gradients.getWeightSum(row);
+        float agingFactor = minMemoryEvents[feature] / memory;
+        float biasAging = agingFactor * LearningRate.countInformativeEvents(weightSum, curvatureSum);
+        biasEvidence = biasRates[feature].updateEvidence(biasEvidence, gradients.getTotalBiasCurvature(row), biasAging);
         embeddingEvidence = embeddingRates[feature].updateEvidence(
-                embeddingEvidence, gradients.getEmbeddingCurvature(row), weightSum);
-        return encodeEvidence(biasEvidence) << Short.SIZE | encodeEvidence(embeddingEvidence);
+                embeddingEvidence, gradients.getEmbeddingCurvature(row), agingFactor * weightSum);
+        // Rounding to the nearest code would drop the increments below 1/4096 of the evidence.
+        int dither = ((int) previousEventCount * DITHER_MULTIPLIER) >>> (Integer.SIZE - DROPPED_MANTISSA_BITS);
+        return encodeEvidence(biasEvidence, dither) << Short.SIZE | encodeEvidence(embeddingEvidence, dither);
+    }
+
+    /**
+     * Each of a row's values adds about {@code 1 / (4 * memory)} of noise to the log loss. The rows of a feature with few
+     * IDs get many events and change slowly per event, so the memory grows with the event count.
+     */
+    private float computeMemoryEvents(int feature, float pastEvents) {
+        float memory = MEMORY_PER_PAST_EVENT * pastEvents;
+        float minimum = minMemoryEvents[feature];
+        float maximum = maxMemoryEvents[feature];
+        return memory > minimum ? (memory < maximum ? memory : maximum) : minimum;
+    }
+
+    /**
+     * The state has room only for the mean evidence of all objectives. An objective gets its share of the sum. Once the
+     * sum has stopped growing, that of a rare objective continues to grow with the event count, up to the sum.
+     *
+     * @param share the objective's fraction of the step's curvature
+     * @param age the row's event count over its memory
+     */
+    private float estimateObjectiveEvidence(float meanEvidence, float share, float age) {
+        float fraction = age > 1 ? share * age : share;
+        return objectiveCount * meanEvidence * (fraction < 1 ? fraction : 1);
     }
 
     public boolean hasEmbeddingDecay(int feature) {
@@ -126,9 +185,9 @@ public final class RowOptimizer {
      * Adds weight decay toward the row's initial embedding to a result of {@link #computeUpdate}, given the same
      * arguments. The update stays finite and bounded.
      *
-     * <p>Without decay, categories with similar audiences converge to nearly parallel embeddings, and a user's update
-     * lowers their scores together. The decay is proportional to the evidence, so it does not slow a new row, and to
-     * the learning rate, so its strength relative to the gradient does not depend on the step's event count.
+     * <p>Without decay, categories with similar audiences converge to nearly parallel embeddings. The decay is
+     * proportional to the evidence, so it does not slow a new row, and to the learning rate, so its strength relative to
+     * the gradient does not depend on the step's event count.
      *
      * @param weights holds the row's current embedding at {@code offset}
      */
@@ -178,8 +237,8 @@ public final class RowOptimizer {
         return Float.intBitsToFloat(EVIDENCE_OFFSET_BITS + (code << DROPPED_MANTISSA_BITS)) - EVIDENCE_OFFSET;
     }
 
-    private static int encodeEvidence(float evidence) {
+    private static int encodeEvidence(float evidence, int dither) {
         int bits = Float.floatToRawIntBits(evidence + EVIDENCE_OFFSET) - EVIDENCE_OFFSET_BITS;
-        return (bits + (1 << (DROPPED_MANTISSA_BITS - 1))) >>> DROPPED_MANTISSA_BITS;
+        return (bits + dither) >>> DROPPED_MANTISSA_BITS;
     }
 }

@@ -49,6 +49,20 @@ class DenseNetworkTest {
     }
 
     @Test
+    void readsFormatVersion1OfManyFeaturesWithFullScales() {
+        TestModel model = TestModel.parseConfig("model.features = [user, clip, author, category, hour, device]");
+        int storedCount = 96 * 32 + 32 + 32 + 1;
+        ByteBuffer stored = ByteBuffer.allocate((4 + storedCount) * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        stored.putInt(1).putInt(6).putInt(16).putInt(32);
+
+        DenseNetwork decoded = decodeNetwork(model, ByteString.copyFrom(stored.array()));
+
+        assertThat(decoded.getBiasScale(0, 5)).isEqualTo(1);
+        assertThat(decoded.getPairScale(0, 0, 5)).isEqualTo(1);
+        assertThat(decoded.getPairScale(0, 4, 5)).isEqualTo(0.25f);
+    }
+
+    @Test
     void readsFormatVersion2WithoutLabelWeights() {
         float[] parameters = network.getParameters();
         ByteBuffer stored =

@@ -82,7 +82,7 @@ class EvaluatorTest {
             });
 
             Quality quality = evaluator.finish().getFirst();
-            assertThat(quality.auc()).isGreaterThan(0.697);
+            assertThat(quality.auc()).isGreaterThan(0.6985);
             assertThat(quality.logLoss()).isLessThan(0.5745);
         }
     }

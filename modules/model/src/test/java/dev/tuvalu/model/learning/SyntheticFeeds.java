@@ -105,6 +105,23 @@ final class SyntheticFeeds {
         return events;
     }
 
+    /** The objectives {@code finish}, {@code like} and {@code follow} have rates of about 0.4, 0.015 and 0.002. */
+    List<NamedEvent> generateRareObjectives(int eventCount) {
+        var events = new ArrayList<NamedEvent>();
+        for (int index = 0; index < eventCount; index++) {
+            long user = drawSkewedId(USER_COUNT);
+            long clip = drawSkewedId(CLIP_COUNT);
+            long category = clip % CATEGORY_COUNT;
+            double logit = 0.6 * getEffect(0, user) + 0.5 * getEffect(1, clip);
+            NamedEvent event = createEvent(index, logit - 0.5, user, clip, clip % AUTHOR_COUNT, category);
+            var positives = new HashSet<>(event.positives());
+            positives.addAll(drawLabel("like", 0.5 * logit - 4.5 + 0.8 * getEffect(2, user)));
+            positives.addAll(drawLabel("follow", 0.5 * logit - 7 + getEffect(3, user) + 0.7 * getEffect(4, category)));
+            events.add(new NamedEvent(event.timestampMillis(), event.ids(), positives));
+        }
+        return events;
+    }
+
     /** The logit is the sum of a user's bias and a clip's, which have the given variances. */
     Iterator<NamedEvent> generateBiasedEvents(int eventCount, double userVariance, double clipVariance) {
         return IntStream.range(0, eventCount)

@@ -1,7 +1,6 @@
 package dev.tuvalu.model.learning;
 
 import static dev.tuvalu.model.learning.TestTrainer.SCHEMA;
-import static dev.tuvalu.model.learning.TestTrainer.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.within;
@@ -25,6 +24,10 @@ import org.junit.jupiter.api.Test;
 
 class TrainingBatchTest {
     private record Key(int feature, long id) {}
+
+    /** At this length, a category outweighs the other partners, and a user's gradient is nearly exact in 4 bits. */
+    private static final ModelSettings SETTINGS =
+            ModelSettings.fromConfig(TestTrainer.parseConfig("features.category.initial_norm = 2"));
 
     private final DenseNetwork network = DenseNetwork.createInitial(SCHEMA, SETTINGS);
     private final TrainingBatch batch = new TrainingBatch(SCHEMA, SETTINGS);
@@ -166,7 +169,7 @@ class TrainingBatchTest {
 
     private float[] computeUserUpdate() {
         var update = new float[SCHEMA.dimension() + 1];
-        accumulator.computeUpdate(0, new short[update.length], 0, 0, update);
+        accumulator.computeUpdate(0, new short[update.length], 0, 0, 0, update);
         return update;
     }
 }

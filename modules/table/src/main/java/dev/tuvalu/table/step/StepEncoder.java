@@ -239,6 +239,7 @@ public final class StepEncoder {
             int index = start + offset;
             long row = lookup.getAddress(offset);
             short[] weights = blockWeights[offset - from];
+            long eventCount = format.getEventCount(row);
             int previousState = format.getOptimizerState(row);
             if (row != RowFormat.ABSENT_ROW) {
                 format.readWeights(row, weights, 0);
@@ -252,10 +253,12 @@ public final class StepEncoder {
                     updates.initializeRow(index, weights, 0);
                 } else {
                     dormantRow.readWeights(0, weights, 0);
+                    eventCount = dormantRow.getEventCount(0);
                     previousState = dormantRow.getOptimizerState(0);
                 }
             }
-            int optimizerState = updates.computeUpdate(index, weights, 0, previousState, blockUpdates[offset - from]);
+            int optimizerState =
+                    updates.computeUpdate(index, weights, 0, eventCount, previousState, blockUpdates[offset - from]);
             blockOptimizerStates[offset - from] = optimizerState;
             writer.writeOptimizerEntry(index, optimizerState, updates.getEventCount(index));
         }

@@ -46,7 +46,8 @@ public class SyntheticUpdates implements RowUpdates {
     }
 
     @Override
-    public int computeUpdate(int index, short[] weights, int offset, int optimizerState, float[] update) {
+    public int computeUpdate(
+            int index, short[] weights, int offset, long previousEventCount, int optimizerState, float[] update) {
         int start = (index * update.length) & (START_OFFSET_COUNT - 1);
         for (int column = 0; column < update.length; column++) {
             update[column] = standardDeviation * VALUES[start + column];
