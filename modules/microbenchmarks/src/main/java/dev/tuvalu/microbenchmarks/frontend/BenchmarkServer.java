@@ -30,7 +30,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -40,9 +39,6 @@ import java.util.concurrent.atomic.LongAdder;
  */
 final class BenchmarkServer implements ScoringService, IngestService {
     static final String API_TOKEN = "benchmark-token-0123456789";
-
-    private static final Set<String> ACTION_NAMES =
-            Schema.fromConfig(ConfigFactory.load()).actionLabels().keySet();
 
     private static final long SCORING_NANOS_PER_CANDIDATE = 150;
     private static final int SHARD_COUNT = 16;
