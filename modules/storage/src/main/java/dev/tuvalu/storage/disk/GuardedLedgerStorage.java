@@ -19,6 +19,7 @@ import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.stats.StatsLogger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,6 +74,9 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
     private final Set<Long> corruptLedgerIds = ConcurrentHashMap.newKeySet();
     private final Set<Long> unverifiedLedgerIds = ConcurrentHashMap.newKeySet();
     private final Set<Long> synchronizedLedgerIds = ConcurrentHashMap.newKeySet();
+    /** The highest entry ID that this process has added to each ledger, which the index has only after a flush. */
+    private final Map<Long, Long> highestAddedEntryIds = new ConcurrentHashMap<>();
+
     private volatile DiskHistory history = DiskHistory.CURRENT;
     private volatile Optional<StorageStop> previousStop = Optional.empty();
     private volatile UncertainLedgers uncertainLedgers = new UncertainLedgers(Long.MAX_VALUE);
@@ -124,6 +128,7 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
         } catch (Exception e) {
             throw new IllegalStateException("Cannot start the ledger storage: " + e.getMessage(), e);
         }
+        registerLedgerDeletionListener(highestAddedEntryIds::remove);
         super.start();
     }
 
@@ -133,9 +138,31 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
     }
 
     @Override
+    public long addEntry(ByteBuf entry) throws IOException, BookieException {
+        long ledgerId = entry.getLong(entry.readerIndex());
+        long entryId = super.addEntry(entry);
+        highestAddedEntryIds.merge(ledgerId, entryId, Math::max);
+        return entryId;
+    }
+
+    /**
+     * Returns -1 for a ledger without entries. BookKeeper returns the last entry of its write cache, which is an early one while a
+     * recovery or a repair adds entries again. A node that compared itself with that would wrongly count as synchronized.
+     */
+    private long findLastEntryId(long ledgerId) throws IOException {
+        long highestAddedId = highestAddedEntryIds.getOrDefault(ledgerId, -1L);
+        try {
+            return Math.max(highestAddedId, getLastEntryInLedger(ledgerId));
+        } catch (Bookie.NoEntryException _) {
+            return highestAddedId;
+        }
+    }
+
+    @Override
     public ByteBuf getEntry(long ledgerId, long entryId) throws IOException, BookieException {
         try {
-            return super.getEntry(ledgerId, entryId);
+            return super.getEntry(
+                    ledgerId, entryId == BookieProtocol.LAST_ADD_CONFIRMED ? findLastEntryId(ledgerId) : entryId);
         } catch (Bookie.NoEntryException | Bookie.NoLedgerException absent) {
             // A request for the last entry has a negative entryId, and its response is only a lower bound anyway.
             if (entryId < 0) {
@@ -228,11 +255,7 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
         flush();
         Map<Long, Long> lastEntryIds = new HashMap<>();
         for (long ledgerId : getActiveLedgersInRange(0, Long.MAX_VALUE)) {
-            try {
-                lastEntryIds.put(ledgerId, getLastEntryInLedger(ledgerId));
-            } catch (Bookie.NoEntryException _) {
-                // The ledger has only a fence.
-            }
+            lastEntryIds.put(ledgerId, findLastEntryId(ledgerId));
         }
         return lastEntryIds;
     }

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VerifyingEntryLoggerTest {
-    private static final long LEDGER_ID = 7;
+    static final long LEDGER_ID = 7;
 
     private final List<Long> locations = new ArrayList<>();
     private boolean isDamageReported;
@@ -191,7 +191,7 @@ class VerifyingEntryLoggerTest {
         return entryIds;
     }
 
-    private static ByteBuf createEntry(int entryId) throws Exception {
+    static ByteBuf createEntry(int entryId) throws Exception {
         ByteBuf payload =
                 Unpooled.wrappedBuffer(TestLedgers.createEntry(entryId).toByteArray());
         return ByteBufList.coalesce((ByteBufList) DigestManager.instantiate(

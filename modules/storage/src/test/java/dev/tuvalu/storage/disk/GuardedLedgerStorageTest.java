@@ -1,0 +1,74 @@
+package dev.tuvalu.storage.disk;
+
+import static dev.tuvalu.storage.disk.VerifyingEntryLoggerTest.LEDGER_ID;
+import static dev.tuvalu.storage.disk.VerifyingEntryLoggerTest.createEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.bookkeeper.util.DiskChecker;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GuardedLedgerStorageTest {
+    private final GuardedLedgerStorage storage = new GuardedLedgerStorage();
+
+    @TempDir
+    private Path directory;
+
+    @BeforeEach
+    void openStorage() throws Exception {
+        Files.createDirectory(directory.resolve("current"));
+        var configuration = new ServerConfiguration().setLedgerDirNames(new String[] {directory.toString()});
+        configuration.setBookieId("test");
+        configuration.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 4);
+        configuration.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 4);
+        var directories =
+                new LedgerDirsManager(configuration, new File[] {directory.toFile()}, new DiskChecker(0.999f, 0.999f));
+        storage.initialize(
+                configuration,
+                null,
+                directories,
+                directories,
+                NullStatsLogger.INSTANCE,
+                UnpooledByteBufAllocator.DEFAULT);
+        storage.setMasterKey(LEDGER_ID, StoredEntries.createLedgerKey());
+    }
+
+    @AfterEach
+    void closeStorage() throws InterruptedException {
+        storage.shutdown();
+    }
+
+    @Test
+    void lastEntryIsTheHighestOneAfterARecoveryHasAddedAnEarlierOneAgain() throws Exception {
+        for (int entryId = 0; entryId < 4; entryId++) {
+            storage.addEntry(createEntry(entryId));
+        }
+        assertThat(readLastEntryId()).isEqualTo(3);
+        storage.flush();
+
+        storage.addEntry(createEntry(1));
+
+        assertThat(readLastEntryId()).isEqualTo(3);
+    }
+
+    private long readLastEntryId() throws Exception {
+        ByteBuf entry = storage.getEntry(LEDGER_ID, BookieProtocol.LAST_ADD_CONFIRMED);
+        try {
+            return entry.getLong(StoredEntries.ENTRY_ID_OFFSET);
+        } finally {
+            entry.release();
+        }
+    }
+}
