@@ -151,7 +151,7 @@ class WorkerTest {
 
         LiveConfig config = fixture.context.node().liveConfig();
         config.updateConfig(
-                ConfigFactory.parseString("features.category.initial_norm = 1").withFallback(config.getConfig()));
+                ConfigFactory.parseString("features.category.initial_norm = 2").withFallback(config.getConfig()));
 
         assertThat(trainEvent(3)).isNotEqualTo(initialGradients);
     }
