@@ -95,3 +95,9 @@ overshot to 780 times the rate. Now only a batch with few IDs on one side waits,
 
 Three trainers replayed KuaiRand's first 200,000 events with K14's schema, and a replica scored the next 4,000. The first objective had an AUC of 0.727.
 The mean predictions over the training rates were 0.96, 0.98, 0.96, 0.99 and 1.12.
+
+## Speed
+
+Thread CPU time per event through `Evaluator`, on a saturated machine, four warm runs each, old and new at the same time. T4 took 2.4 to 3.5 us
+before and 2.6 to 3.2 us after. With 14 features and 1,000 events a step, it took 5.2 to 6.6 us before and 5.2 to 8.0 us after. The medians differ by
+under 1%, and the noise would hide a change of 10%. The forward pass is unchanged.

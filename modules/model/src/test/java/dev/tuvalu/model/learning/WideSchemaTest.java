@@ -33,7 +33,6 @@ class WideSchemaTest {
 
         double auc = evaluateEvents(24, "", events).getFirst().auc();
 
-        // Biases alone reach 0.64.
         assertThat(auc).isGreaterThan(evaluateEvents(4, "", events).getFirst().auc() - 0.01);
     }
 
