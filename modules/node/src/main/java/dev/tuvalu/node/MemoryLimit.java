@@ -13,6 +13,7 @@ import java.util.Map;
 /** Fits the memory settings of a process to its machine and heap. */
 public final class MemoryLimit {
     private static final String MEMORY_LIMIT_KEY = "table.max_memory";
+    private static final String SKIP_RECORD_KEY = "table.skip_record_memory";
     private static final String WINDOW_SIZE_KEY = "catch_up.window_size";
     private static final String IN_FLIGHT_SIZE_KEY = "frontend.max_in_flight_size";
 
@@ -23,17 +24,24 @@ public final class MemoryLimit {
 
     private MemoryLimit() {}
 
-    /** Replaces a {@code table.max_memory} of 0 by what this process's machine or container has beside the JVM. */
+    /**
+     * Replaces a {@code table.max_memory} or {@code table.skip_record_memory} of 0 by what this process's machine or container
+     * has beside the JVM.
+     */
     public static Config resolveMemoryLimit(Config config) {
-        if (config.getBytes(MEMORY_LIMIT_KEY) != 0) {
-            return config;
-        }
         long totalBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long maxHeapBytes = Runtime.getRuntime().maxMemory();
-        long limitBytes =
-                computeMemoryLimit(totalBytes, maxHeapBytes + estimateDirectBytes(fitToHeap(config, maxHeapBytes)));
-        return config.withValue(MEMORY_LIMIT_KEY, ConfigValueFactory.fromAnyRef(limitBytes));
+        long jvmBytes = maxHeapBytes + estimateDirectBytes(fitToHeap(config, maxHeapBytes));
+        Config resolved = replaceZero(config, MEMORY_LIMIT_KEY, computeMemoryLimit(totalBytes, jvmBytes));
+        return replaceZero(
+                resolved,
+                SKIP_RECORD_KEY,
+                computeSkipRecordBytes(totalBytes, jvmBytes, resolved.getBytes(MEMORY_LIMIT_KEY)));
+    }
+
+    private static Config replaceZero(Config config, String key, long byteCount) {
+        return config.getBytes(key) == 0 ? config.withValue(key, ConfigValueFactory.fromAnyRef(byteCount)) : config;
     }
 
     /** Lowers each budget that lives in the heap to its part of {@code maxHeapBytes}, so that they fit together. */
@@ -61,7 +69,16 @@ public final class MemoryLimit {
 
     /** Leaves 5% to the kernel, the JVM and socket buffers. A heap limit near the total still leaves tables a tenth. */
     static long computeMemoryLimit(long totalBytes, long heapAndDirectBytes) {
-        long reservedBytes = Math.max(MIN_RESERVED_BYTES, totalBytes / 20);
-        return Math.max(totalBytes / 10, totalBytes - heapAndDirectBytes - reservedBytes);
+        return Math.max(totalBytes / 10, totalBytes - heapAndDirectBytes - computeReserve(totalBytes));
+    }
+
+    /** Takes at most half of the reserve. A lower table limit would instead evict the rows of a full cluster. */
+    static long computeSkipRecordBytes(long totalBytes, long heapAndDirectBytes, long tableBytes) {
+        long freeBytes = totalBytes - heapAndDirectBytes - tableBytes - computeReserve(totalBytes) / 2;
+        return Math.clamp(freeBytes, 0, tableBytes / 100 * 12);
+    }
+
+    private static long computeReserve(long totalBytes) {
+        return Math.max(MIN_RESERVED_BYTES, totalBytes / 20);
     }
 }

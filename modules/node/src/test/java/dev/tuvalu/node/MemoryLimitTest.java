@@ -19,6 +19,16 @@ class MemoryLimitTest {
     }
 
     @Test
+    void skipRecordsTakeTwelvePercentMoreOnlyIfTheMachineHasThem() {
+        assertThat(MemoryLimit.computeSkipRecordBytes(20 * GIB, 4 * GIB, 1_000_000_000))
+                .isEqualTo(120_000_000);
+        assertThat(MemoryLimit.computeSkipRecordBytes(20 * GIB, 4 * GIB, 15 * GIB))
+                .isEqualTo(GIB / 2);
+        assertThat(MemoryLimit.computeSkipRecordBytes(20 * GIB, 4 * GIB, 16 * GIB))
+                .isZero();
+    }
+
+    @Test
     void onlyAnUnsetMemoryLimitIsDerivedFromTheMachine() {
         assertThat(resolveMemoryLimit("table.max_memory=0")).isPositive();
         assertThat(resolveMemoryLimit("table.max_memory=1GiB")).isEqualTo(GIB);

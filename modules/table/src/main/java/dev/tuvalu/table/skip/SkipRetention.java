@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * @param previousExpiryMillis the clock of the previous step's {@code ExpiryScan}
  * @param expiryMillis that of this step
  * @param rowCapacity the rows that the shard may have in memory
- * @param maxMemoryBytes this node's {@code table.max_memory}; 0 is unlimited
+ * @param maxMemoryBytes the limit of this node's rows and skip records together; 0 is unlimited
  */
 public record SkipRetention(
         long ttlMillis, long previousExpiryMillis, long expiryMillis, long rowCapacity, long maxMemoryBytes) {
@@ -25,9 +25,6 @@ public record SkipRetention(
 
     /** With the default rule and one category per swipe, a slot has 136 bytes, so a shard keeps one user per ten rows. */
     private static final double SLOT_BYTES_PER_ROW = 13.6;
-
-    /** The part of {@code table.max_memory} by which rows and skip records together may exceed it. */
-    private static final double MAX_EXCESS_FRACTION = 0.12;
 
     /** The users that a shard keeps with any capacity, in about 25 MB. */
     private static final int MIN_SHARD_RECORDS = 1 << 17;
@@ -42,8 +39,7 @@ public record SkipRetention(
     void selectUsers(SkipStore store, SwipeGroups groups, BitSet growingSegments, LongConsumer removeUser) {
         var segments = (BitSet) growingSegments.clone();
         boolean isMemoryFull = maxMemoryBytes > 0
-                && store.getMemory().getUsedBytes() + store.getMemory().getSkipRecordBytes()
-                        > maxMemoryBytes * (1 + MAX_EXCESS_FRACTION);
+                && store.getMemory().getUsedBytes() + store.getMemory().getSkipRecordBytes() > maxMemoryBytes;
         growingSegments.stream()
                 .filter(number -> countExcessRecords(store, number, isMemoryFull) == 0)
                 .forEach(segments::clear);

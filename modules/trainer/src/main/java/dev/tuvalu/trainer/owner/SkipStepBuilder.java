@@ -30,7 +30,9 @@ final class SkipStepBuilder {
         this.ttlMillis = new SkipFeatures(context.getSchema(), context.modelSettings())
                 .getUserTtl()
                 .toMillis();
-        this.maxMemoryBytes = TableSettings.fromConfig(context.node().config()).maxMemoryBytes();
+        long tableBytes = TableSettings.fromConfig(context.node().config()).maxMemoryBytes();
+        this.maxMemoryBytes =
+                tableBytes == 0 ? 0 : tableBytes + context.node().config().getBytes("table.skip_record_memory");
     }
 
     /** {@code step} still has the previous step's expiry scan, and {@code rowCapacity} limits the shard's rows in memory. */
