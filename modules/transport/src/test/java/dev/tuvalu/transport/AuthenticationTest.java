@@ -83,7 +83,7 @@ class AuthenticationTest extends TransportFixture {
                                 .array());
 
                 assertFailure(
-                        call, ErrorCode.UNAVAILABLE, "protocol version is 99; expected 5. It runs another release");
+                        call, ErrorCode.UNAVAILABLE, "protocol version is 99; expected 6. It runs another release");
             }
         }
     }
