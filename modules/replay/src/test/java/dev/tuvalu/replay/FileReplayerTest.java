@@ -379,6 +379,23 @@ class FileReplayerTest {
     }
 
     @Test
+    void equalFilesWithDifferentPartitionValuesAreTrainedOnceInAnyOrder() throws IOException {
+        var files = new ArrayList<Path>();
+        for (String partition : List.of("user=1", "user=2")) {
+            Path file = Files.createDirectory(directory.resolve(partition)).resolve("events.csv");
+            files.add(Files.writeString(file, "action\nskip\n"));
+        }
+
+        for (List<Path> orderedFiles : List.of(files, files.reversed())) {
+            try (SortedEvents history = loadFiles(orderedFiles)) {
+                replayEvents(history);
+            }
+        }
+
+        assertThat(cluster.listUsers()).containsExactly(1L, 2L);
+    }
+
+    @Test
     void refusesARunAfterAConcurrentOneHasStartedInAnotherOrder() throws IOException {
         String other = "user,action\n" + EVENT_COUNT + ",skip\n";
         runBeforeFirstBatch(/* hasEvents= */ false, _ -> interruptReplay(1, other, EVENTS));
@@ -482,6 +499,10 @@ class FileReplayerTest {
         for (String text : texts) {
             files.add(Files.writeString(Files.createTempFile(directory, "events", ""), text));
         }
+        return loadFiles(files);
+    }
+
+    private SortedEvents loadFiles(List<Path> files) throws IOException {
         var schema = new EventSchema(
                 TestSchemas.createSchema(features, actions).features().stream()
                         .map(feature -> feature.toBuilder()

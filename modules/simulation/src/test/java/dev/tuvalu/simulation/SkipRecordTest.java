@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The reaction to skips on every replica of a cluster. Each swipe is a batch, which has one event of each user. */
@@ -59,6 +60,24 @@ class SkipRecordTest {
         assertDemotions(scenario, sendSwipes(scenario, "view 1"), 1);
         assertDemotions(scenario, sendSwipes(scenario, "finish 1"));
         scenario.verifyConvergence();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "actions.buy = true, true",
+        "ingest.retry_horizon = 7m, true",
+        "serving.max_lag = 7s, true",
+        "features.category.responsive = false, false"
+    })
+    void historyContinuesAcrossAChangeOfSettings(String change, boolean hasReaction) {
+        var scenario = Scenario.startIdle(SPEC);
+        assertDemotions(scenario, sendSwipes(scenario, "skip 2, skip 1, skip 2"));
+        for (SimulatedNode node : scenario.cluster.listNodes()) {
+            node.restartWithOverrides(change);
+            scenario.awaitStableCluster();
+        }
+
+        assertDemotions(scenario, sendSwipes(scenario, "skip 2"), hasReaction ? new int[] {2} : new int[0]);
     }
 
     @Test

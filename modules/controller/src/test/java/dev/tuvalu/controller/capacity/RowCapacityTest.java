@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tuvalu.controller.placement.PlannerFixture;
 import dev.tuvalu.controller.placement.PlannerFixture.Node;
 import dev.tuvalu.core.proto.ShardAssignment;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,6 +54,8 @@ class RowCapacityTest {
         assertThat(fixture.getPlacement().getRowCapacityReason()).contains(name.substring(0, name.indexOf('-')));
 
         fixture.nodes.remove(name);
+        assertThat(computeCapacity()).isEqualTo(capacity);
+        fixture.unixMillis += Duration.ofDays(30).toMillis();
         assertThat(computeCapacity()).isEqualTo(capacity);
         fixture.addNode(name + "0").maxTableBytes = NODE_BYTES;
 

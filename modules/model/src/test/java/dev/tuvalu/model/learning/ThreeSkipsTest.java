@@ -277,8 +277,8 @@ class ThreeSkipsTest {
             int initialRank = index % 5;
             int skipped = new CategoryRanking(trainer, user, feed).findCategory(initialRank);
             for (int skip = 0; skip < 3; skip++) {
-                trainView(user, categories[(skip + index) % CATEGORY_COUNT]);
-                trainView(user, feed[skipped]);
+                trainView(traffic, user, categories[(skip + index) % CATEGORY_COUNT]);
+                trainView(traffic, user, feed[skipped]);
                 trainSwipe(traffic, user, feed[skipped], false);
             }
             failureCount += new CategoryRanking(trainer, user, feed).computeRank(skipped) > initialRank ? 0 : 1;
@@ -432,25 +432,30 @@ class ThreeSkipsTest {
                 .orElseThrow();
     }
 
-    private void trainView(long user, long category) {
+    private void trainView(TrafficGenerator traffic, long user, long category) {
         trainer.trainSteps(1, events -> {
+            addOtherUsersEvents(events, traffic, user);
             addEvent(events, user, category, true);
-            events.getEventLabels().setActionKind(0, ActionKind.NEUTRAL);
+            events.getEventLabels().setActionKind(events.getSize() - 1, ActionKind.NEUTRAL);
         });
+        trainer.commitAllSteps();
     }
 
-    /** The step's other events belong to other users. */
     private void trainSwipe(TrafficGenerator traffic, long user, long category, boolean positive) {
         trainer.trainSteps(1, events -> {
-            traffic.addEvents(events, 20);
-            for (int event = 0; event < events.getSize(); event++) {
-                if (events.getColumn(USER)[event] == user) {
-                    assignUser(events, event, CONTROL_USER);
-                }
-            }
+            addOtherUsersEvents(events, traffic, user);
             addEvent(events, user, category, positive);
         });
         trainer.commitAllSteps();
+    }
+
+    private void addOtherUsersEvents(EventBatch events, TrafficGenerator traffic, long user) {
+        traffic.addEvents(events, 20);
+        for (int event = 0; event < events.getSize(); event++) {
+            if (events.getColumn(USER)[event] == user) {
+                assignUser(events, event, CONTROL_USER);
+            }
+        }
     }
 
     private void assignUser(EventBatch events, int event, long user) {
