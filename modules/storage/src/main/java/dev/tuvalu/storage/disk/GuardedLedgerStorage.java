@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
@@ -76,6 +78,11 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
     private final Set<Long> synchronizedLedgerIds = ConcurrentHashMap.newKeySet();
     /** The highest entry ID that this process has added to each ledger, which the index has only after a flush. */
     private final Map<Long, Long> highestAddedEntryIds = new ConcurrentHashMap<>();
+
+    /** The audit's thread outlives the bookie, and a read of the closed RocksDB would crash the JVM. */
+    private final ReadWriteLock indexLock = new ReentrantReadWriteLock();
+
+    private volatile boolean isClosed;
 
     private volatile DiskHistory history = DiskHistory.CURRENT;
     private volatile Optional<StorageStop> previousStop = Optional.empty();
@@ -159,7 +166,45 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
     }
 
     @Override
+    public boolean entryExists(long ledgerId, long entryId) throws IOException, BookieException {
+        lockOpenIndex();
+        try {
+            return super.entryExists(ledgerId, entryId);
+        } finally {
+            indexLock.readLock().unlock();
+        }
+    }
+
+    @Override
     public ByteBuf getEntry(long ledgerId, long entryId) throws IOException, BookieException {
+        lockOpenIndex();
+        try {
+            return readEntry(ledgerId, entryId);
+        } finally {
+            indexLock.readLock().unlock();
+        }
+    }
+
+    @Override
+    public void flush() throws IOException {
+        lockOpenIndex();
+        try {
+            super.flush();
+        } finally {
+            indexLock.readLock().unlock();
+        }
+    }
+
+    /** The exception is unchecked, because the audit takes an {@link IOException} for a damaged entry. */
+    private void lockOpenIndex() {
+        indexLock.readLock().lock();
+        if (isClosed) {
+            indexLock.readLock().unlock();
+            throw new IllegalStateException("The ledger storage has stopped");
+        }
+    }
+
+    private ByteBuf readEntry(long ledgerId, long entryId) throws IOException, BookieException {
         try {
             return super.getEntry(
                     ledgerId, entryId == BookieProtocol.LAST_ADD_CONFIRMED ? findLastEntryId(ledgerId) : entryId);
@@ -241,11 +286,20 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
     /** The bookie has closed its connections and its journal. */
     @Override
     public void shutdown() throws InterruptedException {
+        if (isClosed) {
+            return;
+        }
         beforeShutdown.run();
         try {
             onStopped.handleStop(uncertainLedgers.describeStop(readLastEntryIds()));
         } catch (IOException e) {
             LOGGER.warn("Cannot record a clean stop", e);
+        }
+        indexLock.writeLock().lock();
+        try {
+            isClosed = true;
+        } finally {
+            indexLock.writeLock().unlock();
         }
         super.shutdown();
     }

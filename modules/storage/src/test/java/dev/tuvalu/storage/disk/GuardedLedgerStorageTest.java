@@ -3,6 +3,7 @@ package dev.tuvalu.storage.disk;
 import static dev.tuvalu.storage.disk.VerifyingEntryLoggerTest.LEDGER_ID;
 import static dev.tuvalu.storage.disk.VerifyingEntryLoggerTest.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -61,6 +62,17 @@ class GuardedLedgerStorageTest {
         storage.addEntry(createEntry(1));
 
         assertThat(readLastEntryId()).isEqualTo(3);
+    }
+
+    @Test
+    void readsAfterTheStopFailWithoutUsingTheClosedIndex() throws Exception {
+        storage.addEntry(createEntry(0));
+
+        storage.shutdown();
+
+        assertThatIllegalStateException().isThrownBy(() -> storage.entryExists(LEDGER_ID, 0));
+        assertThatIllegalStateException().isThrownBy(() -> storage.getEntry(LEDGER_ID, 0));
+        assertThatIllegalStateException().isThrownBy(storage::flush);
     }
 
     private long readLastEntryId() throws Exception {
