@@ -38,8 +38,10 @@ skips then often ended as three skips and three views.
 
 ## Decisions in the rule
 
-- An approval also cancels the category's earlier skips. Otherwise an application that logs each impression as a negative before its like
-  demotes a favorite at every impression from the third on.
+- An approval only ends the demotion. It first also cancelled the category's earlier skips, for applications that log each impression as a negative. That made the
+  result depend on the order of arrival: a history drops an approval after four swipes, and a skip from a slower partition then escaped it. A tester (a model) saw a wrong
+  demotion for 33 of 100 users after a pause of the trainers, and for 2 of 100 without a fault. The property test had left approvals out of its shuffled cases. Keeping
+  approvals until every partition has passed them needs unbounded histories, so the cancellation was deleted; those applications have the field `skip`.
 - Labels cannot distinguish `view` from `like`, so the event log has the kind of each action. An unknown positive action does not end the
   reaction: that mistake lasts four swipes, whereas the opposite one would disable the rule.
 - Subtracting a constant from the logit cannot guarantee the order, and a factor underflows at the second category. Each demoted category gets its own

@@ -15,8 +15,7 @@ import java.time.Duration;
  * A reusable copy of one user's history, and the rule that derives her demotions from it.
  *
  * <p>A history has her latest {@code duration} swipes and the {@code window - 1} skips before those, which is all that the rule
- * reads. They are ordered by their times, so the order in which the partitions deliver them has no effect. The exception is a skip
- * that arrives after a later approval has left the history, which no longer cancels it. The first word is a header, and the others are
+ * reads. They are ordered by their times, so the order in which the partitions deliver them has no effect. The first word is a header, and the others are
  * {@link SwipeEntry} words, latest first. Under the default rule they fill two cache lines. The header, from its lowest bit:
  *
  * <pre>
@@ -123,7 +122,6 @@ final class SkipHistory {
         length += count;
         for (int index = 0; index != count; index++) {
             words[start + index] = SwipeEntry.setGap(swipes.getEntry(pair + index), index == 0 ? gap : 0);
-            cancelSkips(start + index, start, start + count);
         }
         if (start != FIRST_ENTRY || !tryRemoveDisplacedEntry(rule)) {
             removeUnusedEntries(rule);
@@ -165,12 +163,13 @@ final class SkipHistory {
 
     /**
      * Returns whether the category of the skip at {@code start} has three skips within a window that ends with one of them among the latest {@code
-     * duration} swipes.
+     * duration} swipes, and after its latest approval.
      *
      * @param swipeNumber the position of that skip among the swipes, from 1
      */
     private boolean isDemoted(int start, int swipeNumber, SkipRule rule) {
         long tag = SwipeEntry.getTag(words[start]);
+        int maxSwipe = countSwipesSinceApproval(tag, rule);
         // The positions among the swipes and among the skips of the category's previous two matches.
         int firstSwipe = Integer.MAX_VALUE;
         int firstSkip = 0;
@@ -185,7 +184,7 @@ final class SkipHistory {
                 skip += SwipeEntry.isSkip(entry) ? 1 : 0;
             }
             if (SwipeEntry.isSkipOf(entry, tag)) {
-                if (firstSwipe <= rule.duration() && skip - firstSkip < rule.window()) {
+                if (firstSwipe <= maxSwipe && skip - firstSkip < rule.window()) {
                     return true;
                 }
                 firstSwipe = secondSwipe;
@@ -197,20 +196,16 @@ final class SkipHistory {
         return false;
     }
 
-    /** Applies "an approval cancels its category's earlier skips" to the new entry at {@code index}, whose swipe is {@code [start, end)}. */
-    private void cancelSkips(int index, int start, int end) {
-        long tag = SwipeEntry.getTag(words[index]);
-        if (SwipeEntry.isApproval(words[index])) {
-            for (int earlier = end; earlier != length; earlier++) {
-                words[earlier] = SwipeEntry.cancelSkipOf(words[earlier], tag);
-            }
-        } else if (SwipeEntry.isSkip(words[index])) {
-            for (int later = FIRST_ENTRY; later < start; later++) {
-                if (SwipeEntry.isApprovalOf(words[later], tag)) {
-                    words[index] = SwipeEntry.removeTag(words[index]);
-                }
+    /** Returns how many of the latest {@code duration} swipes follow the latest approval of {@code tag}. */
+    private int countSwipesSinceApproval(long tag, SkipRule rule) {
+        int swipeCount = 0;
+        for (int index = FIRST_ENTRY; index < length && swipeCount <= rule.duration(); index++) {
+            swipeCount += SwipeEntry.isContinuation(words[index]) ? 0 : 1;
+            if (SwipeEntry.isApprovalOf(words[index], tag)) {
+                return swipeCount - 1;
             }
         }
+        return rule.duration();
     }
 
     /** A faster {@link #removeUnusedEntries} for the usual history: each swipe has one entry, and only skips follow the recent swipes and the next one. */

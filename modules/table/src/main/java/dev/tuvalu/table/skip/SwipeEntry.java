@@ -7,7 +7,7 @@ import dev.tuvalu.core.data.SwipeKind;
  * One category of one swipe, in a word that is never 0. From its lowest bit:
  *
  * <pre>
- * 40 bits  the category's tag; 0 for a swipe without a category, and for a skip that an approval has cancelled
+ * 40 bits  the category's tag; 0 for a swipe without a category
  *  2 bits  1 for a skip, 2 for an approval, 3 for another swipe
  *  1 bit   set in each further category of a swipe
  * 21 bits  in a history, the <i>gap</i>: the time until the next later entry, which saturates at 9 minutes
@@ -49,10 +49,6 @@ public final class SwipeEntry {
         return entry & TAG_MASK;
     }
 
-    static long removeTag(long entry) {
-        return entry & ~TAG_MASK;
-    }
-
     static boolean isSkip(long entry) {
         return (entry & KIND_MASK) == SKIP;
     }
@@ -60,11 +56,6 @@ public final class SwipeEntry {
     /** Returns 1 for a skip of {@code tag} and otherwise 0, for loops whose branches would be unpredictable. */
     static int countSkipOf(long entry, long tag) {
         return (int) ((((entry & (KIND_MASK | TAG_MASK)) ^ (SKIP | tag)) - 1) >>> 63);
-    }
-
-    /** Removes the tag of a skip of {@code tag}. */
-    static long cancelSkipOf(long entry, long tag) {
-        return entry ^ (tag & -countSkipOf(entry, tag));
     }
 
     static boolean isSkipOf(long entry, long tag) {

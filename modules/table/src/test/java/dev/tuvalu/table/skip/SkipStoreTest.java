@@ -65,7 +65,7 @@ class SkipStoreTest {
             int user = random.nextInt(12);
             SwipeKind kind = random.nextInt(3) > 0
                     ? SwipeKind.SKIP
-                    : isShuffled || random.nextBoolean() ? SwipeKind.OTHER_SWIPE : SwipeKind.APPROVAL;
+                    : random.nextBoolean() ? SwipeKind.OTHER_SWIPE : SwipeKind.APPROVAL;
             int tagCount = random.nextInt(10) == 0 ? 0 : random.nextInt(1, maxTagCount + 1);
             swipes.add(new Swipe(
                     user,
@@ -98,7 +98,7 @@ class SkipStoreTest {
     }
 
     @Test
-    void anApprovalCancelsExactlyTheSkipsWithEarlierTimesInAnyOrderOfArrival() {
+    void anApprovalEndsExactlyTheDemotionsWithEarlierTimesInAnyOrderOfArrival() {
         commitSwipes(List.of(createSkip(1, 10), createSkip(1, 11), createSkip(1, 12)));
         commitSwipes(List.of(new Swipe(1, 9, SwipeKind.APPROVAL, List.of(7L))));
         commitSwipes(List.of(new Swipe(2, 13, SwipeKind.APPROVAL, List.of(7L))));
@@ -259,13 +259,14 @@ class SkipStoreTest {
     }
 
     private boolean completesRun(List<Swipe> latestFirst, int index, long tag) {
-        List<Swipe> sinceApproval = latestFirst.stream()
-                .takeWhile(swipe ->
-                        swipe.kind() != SwipeKind.APPROVAL || !swipe.tags().contains(tag))
-                .toList();
-        return latestFirst.get(index).kind() == SwipeKind.SKIP
+        boolean isEnded = latestFirst.stream()
+                .limit(index)
+                .anyMatch(swipe ->
+                        swipe.kind() == SwipeKind.APPROVAL && swipe.tags().contains(tag));
+        return !isEnded
+                && latestFirst.get(index).kind() == SwipeKind.SKIP
                 && latestFirst.get(index).tags().contains(tag)
-                && sinceApproval.stream()
+                && latestFirst.stream()
                                 .skip(index)
                                 .filter(swipe -> swipe.kind() == SwipeKind.SKIP)
                                 .limit(rule.window())
