@@ -136,7 +136,11 @@ public final class Controller {
         this.recorder = new ClusterRecorder(context.config(), settings.failureTimeout(), loop.getNanos());
         this.membership = new MembershipClient(context, cluster, self, controllerAddresses, reportSupplier);
         this.responder = new HeartbeatResponder(
-                loop::getNanos, membership, () -> acting && isNamed(), () -> busyUntilNanos - loop.getNanos() > 0);
+                loop,
+                cluster.getClock(),
+                membership,
+                () -> acting && isNamed(),
+                () -> busyUntilNanos - loop.getNanos() > 0);
         cluster.addListener(() -> {
             if (isNamed()) {
                 responder.sendHeldResponses();

@@ -95,6 +95,25 @@ class SkipRecordTest {
         }
     }
 
+    @Test
+    void swipesThatWaitKeepTheirOrderAcrossATakeoverOfTheController() {
+        var scenario = Scenario.startIdle(SPEC);
+        for (int round = 0; round < 4; round++) {
+            scenario.crashNodes(Role.TRAINER);
+            sendSwipes(scenario, "like 0, view 2, like 0, view 2, like 0, view 2");
+            SimulatedNode controller = scenario.cluster.getNode(
+                    scenario.cluster.getView().getPlacement().getController());
+            controller.getProcess().crash();
+            scenario.simulator.runFor(Duration.ofSeconds(5));
+            Token token = sendSwipes(scenario, "skip 0, skip 0, skip 0");
+            controller.getProcess().restart();
+            scenario.restartNodes(Role.TRAINER);
+            scenario.awaitStableCluster();
+
+            assertDemotions(scenario, scenario.sendBatch(1).merge(token), 0);
+        }
+    }
+
     @ParameterizedTest
     @MethodSource("listSnapshotSources")
     void restoreIntoAnotherShardCountReplacesHistoriesAndDemotions(ClusterSpec spec, int otherRowCount)

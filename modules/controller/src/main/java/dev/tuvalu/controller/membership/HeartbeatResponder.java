@@ -2,13 +2,15 @@ package dev.tuvalu.controller.membership;
 
 import dev.tuvalu.controller.proto.HeartbeatRequest;
 import dev.tuvalu.controller.proto.HeartbeatResponse;
+import dev.tuvalu.core.cluster.ClusterClock;
+import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 
 /**
  * Responds to heartbeats. Each response is held until the node's next heartbeat or this controller's next placement, so
@@ -20,18 +22,24 @@ public final class HeartbeatResponder {
 
     private record HeldResponse(long nodeVersion, long receivedNanos, CompletableFuture<HeartbeatResponse> future) {}
 
-    private final LongSupplier clockNanos;
+    private final EventLoop loop;
+    private final ClusterClock clock;
     private final MembershipClient membership;
     private final BooleanSupplier isActing;
     private final BooleanSupplier isClusterBusy;
     private final Map<String, HeldResponse> heldResponses = new LinkedHashMap<>();
 
+    /** Fixed while this controller acts, because it would otherwise follow its own estimates. */
+    private OptionalLong clockOffsetNanos = OptionalLong.empty();
+
     public HeartbeatResponder(
-            LongSupplier clockNanos,
+            EventLoop loop,
+            ClusterClock clock,
             MembershipClient membership,
             BooleanSupplier isActing,
             BooleanSupplier isClusterBusy) {
-        this.clockNanos = clockNanos;
+        this.loop = loop;
+        this.clock = clock;
         this.membership = membership;
         this.isActing = isActing;
         this.isClusterBusy = isClusterBusy;
@@ -58,13 +66,18 @@ public final class HeartbeatResponder {
 
     private void sendResponse(HeldResponse held) {
         long version = membership.getPlan().getVersion();
+        if (!isActing.getAsBoolean()) {
+            clockOffsetNanos = OptionalLong.empty();
+        } else if (clockOffsetNanos.isEmpty()) {
+            clockOffsetNanos = OptionalLong.of(clock.computeTakeoverOffset(loop.getNanos(), loop.getUnixMillis()));
+        }
         HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
                 .setClusterId(membership.getClusterId())
-                .setActing(isActing.getAsBoolean())
+                .setActing(clockOffsetNanos.isPresent())
                 .setClusterBusy(isClusterBusy.getAsBoolean())
                 .setPlacementVersion(version)
-                .setReceivedNanos(held.receivedNanos())
-                .setHeldNanos(clockNanos.getAsLong() - held.receivedNanos());
+                .setReceivedNanos(held.receivedNanos() + clockOffsetNanos.orElse(0))
+                .setHeldNanos(loop.getNanos() - held.receivedNanos());
         if (version > held.nodeVersion()) {
             response.setStoredPlan(membership.getStoredPlan());
         }

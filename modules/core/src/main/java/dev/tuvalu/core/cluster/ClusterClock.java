@@ -1,17 +1,18 @@
 package dev.tuvalu.core.cluster;
 
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
- * An estimate of the acting controller's monotonic clock, from which all nodes derive common ticks. It affects only
- * when work is batched, so an error or a jump costs some latency and nothing else. Samples are recorded on one thread;
- * the other methods are thread-safe.
+ * An estimate of the acting controller's clock, from which all nodes derive common ticks and the order of a user's swipes. A
+ * controller continues its predecessor's clock. Samples are recorded on one thread; the other methods are thread-safe.
  */
 public final class ClusterClock {
     /** The best sample loses this fraction of its advantage with each later one, so the estimate follows drift. */
     private static final int AGING_DIVISOR = 32;
 
     private volatile long offsetNanos;
+    private volatile boolean hasSample;
     private long bestRoundTripNanos;
 
     /** Records that the controller's clock read {@code remoteNanos} during a round trip from {@code sentNanos}. */
@@ -23,7 +24,13 @@ public final class ClusterClock {
         if (isOtherClock || roundTripNanos <= bestRoundTripNanos) {
             bestRoundTripNanos = roundTripNanos;
             offsetNanos = sampleNanos;
+            hasSample = true;
         }
+    }
+
+    /** Returns what a new controller adds to its local clock. Without a predecessor, it starts at the wall clock, as that one did. */
+    public long computeTakeoverOffset(long localNanos, long unixMillis) {
+        return hasSample ? offsetNanos : TimeUnit.MILLISECONDS.toNanos(unixMillis) - localNanos;
     }
 
     public long convertNanos(long localNanos) {
