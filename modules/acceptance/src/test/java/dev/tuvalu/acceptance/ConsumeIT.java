@@ -197,10 +197,12 @@ class ConsumeIT {
         awaitCommittedOffsets(name, 4);
 
         assertThat(readEventCounts(3100, 4)).containsExactly(1L, 0L, 0L, 1L);
-        assertThat(consumers.scrapeMetrics(process))
-                .contains("tuvalu_consumer_skipped_offsets_total 2.0", "tuvalu_consumer_events_total 1.0")
-                .contains(
-                        findMatches("tuvalu_consumer_\\w+", readFile("deploy/alerts.yml") + readFile("docs/data.md")));
+        // The lag has no sample while it is unknown, which it can be until after the first commit.
+        await().atMost(Duration.ofSeconds(60))
+                .untilAsserted(() -> assertThat(consumers.scrapeMetrics(process))
+                        .contains("tuvalu_consumer_skipped_offsets_total 2.0", "tuvalu_consumer_events_total 1.0")
+                        .contains(findMatches(
+                                "tuvalu_consumer_\\w+", readFile("deploy/alerts.yml") + readFile("docs/data.md"))));
     }
 
     @Test

@@ -80,6 +80,10 @@ public final class SimulatedCluster {
 
     /** Encodes a token that was derived from the history, as this cluster's ingest nodes would. */
     public String encodeToken(Token token) {
+        if (token.isEmpty()) {
+            // The cluster may not have its ID yet.
+            return "";
+        }
         FixedSettings settings = StoredMessages.parseMessage(
                 "fixed settings",
                 FixedSettings.parser(),
