@@ -30,3 +30,19 @@ and keeps a floor for the rest. That state is committed with its offset.
 - A duplicate response does not mean that the sender's own list is stored: another consumer can have saved the same range with other actions. The sender reads the source again.
 
 **Tests.** `DeadLetterIT` kills consumers before and after their writes, over two levels of dead letters. `DeadLetterIndexTest` and `PartitionPipelineTest` have the seeded cases.
+
+## Clusters that share the topic
+
+A review found that two clusters on one topic share `TOPIC.invalid`. One trained again what only the other had rejected. The other's higher offsets also raised the floor, so its own
+dead letters counted as copies. The options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| The group in the origin | It ends the loss, but trains a record that both have rejected twice. |
+| Only the groups that have a source in the cluster | Clusters may share a group. Kept for dead letters of earlier releases. |
+| Only the cluster's own ID | A restored cluster loses its original's dead letters, and a copy has the same ID. Kept for offsets without a span. |
+| A default topic per cluster | The same loss after a restore, and existing jobs read `TOPIC.invalid`. |
+| **Each source stores which incarnation consumed which offsets** | Chosen. Snapshots and copies inherit exactly the spans before them. |
+
+A batch with a state made a repair remove its source, which would now have hit the first batch after every restart. `state_survives_rewind` exempts a batch that only adds a span.
+`SharedDeadLetterTopicTest` has the cases.

@@ -1,5 +1,6 @@
 package dev.tuvalu.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -18,6 +19,7 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Headers;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -89,6 +91,20 @@ class DeadLetterIT {
         for (String topic : List.of("events.invalid.invalid", "events.invalid", "events")) {
             consumeUntil(topic, "end");
         }
+        assertThat(readEventCounts()).containsOnly(1L);
+
+        // Another cluster in the same group has rejected a record that this one has trained.
+        Headers headers = broker.readFirstPartition("events.invalid").getFirst().headers();
+        Map.of("offset", "0", "partition", "0", "cluster", "other", "incarnation", "1")
+                .forEach(
+                        (name, value) -> headers.remove("tuvalu." + name).add("tuvalu." + name, value.getBytes(UTF_8)));
+        try (var producer = broker.createProducer(Map.of())) {
+            var _ = producer.send(new ProducerRecord<>("events.invalid", 0, "key", ConsumeIT.formatEvent(0), headers));
+        }
+        assertThat(consumers
+                        .awaitExit(consumers.startConsumer("events.invalid", "feed", "--stop-at=end"))
+                        .output())
+                .contains("1 dead letters were skipped");
         assertThat(readEventCounts()).containsOnly(1L);
     }
 

@@ -90,7 +90,7 @@ final class ConsumeCommand extends Subcommand {
     private final ConsumerMetrics metrics = new ConsumerMetrics();
     private final RateLimiter reports = RateLimiter.create(REPORTS_PER_SECOND);
     private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
-    private RecordCounts reportedCounts = new RecordCounts(0, 0, 0);
+    private RecordCounts reportedCounts = new RecordCounts(0, 0, 0, 0);
     private volatile boolean stopRequested;
 
     @Override
@@ -180,6 +180,12 @@ final class ConsumeCommand extends Subcommand {
                     .printf(
                             "%d records were dropped, because they name an ID that was deleted after them.%n",
                             counts.droppedCount());
+        }
+        if (counts.foreignCount() > 0) {
+            getOutput()
+                    .printf(
+                            "%d dead letters were skipped, because they belong to another cluster.%n",
+                            counts.foreignCount());
         }
     }
 }

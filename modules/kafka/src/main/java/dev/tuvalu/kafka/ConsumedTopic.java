@@ -39,6 +39,13 @@ record ConsumedTopic(
         return Integer.parseInt(Splitter.on('/').splitToList(sourceName).get(2));
     }
 
+    static boolean isSourceOfGroup(String sourceName, String group) {
+        List<String> parts = Splitter.on('/').limit(4).splitToList(sourceName);
+        return parts.size() == 4
+                && parts.getFirst().equals("kafka")
+                && parts.getLast().equals(group);
+    }
+
     Source getSource(ClusterOffsets offsets, TopicPartition partition) {
         return offsets.getSource(formatSourceName(partition));
     }

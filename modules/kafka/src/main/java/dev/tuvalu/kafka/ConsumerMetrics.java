@@ -28,6 +28,8 @@ public final class ConsumerMetrics {
             createCounter("dropped.records", "Records that name an ID that was deleted after them");
     final Counter repeatedRecords =
             createCounter("repeated.records", "Further copies of dead letters, which are not trained");
+    final Counter foreignRecords =
+            createCounter("foreign.records", "Dead letters of other clusters, which are not trained");
     final Counter skippedOffsets = createCounter("skipped.offsets", "Offsets that --skip-to has skipped");
 
     private final LongSupplier getNanos;
@@ -73,7 +75,8 @@ public final class ConsumerMetrics {
 
     public RecordCounts getCounts() {
         return new RecordCounts(
-                (long) savedEvents.count(), (long) invalidRecords.count(), (long) droppedRecords.count());
+                (long) savedEvents.count(), (long) invalidRecords.count(), (long) droppedRecords.count(), (long)
+                        foreignRecords.count());
     }
 
     /** The lag is unknown if a leader has not responded, because the consumer then reports the last end that it saw. */

@@ -21,6 +21,10 @@ record DeadLetterId(Origin origin, long offset, long version) {
     static final String TOPIC_HEADER = "tuvalu.topic";
     static final String PARTITION_HEADER = "tuvalu.partition";
     static final String OFFSET_HEADER = "tuvalu.offset";
+    static final String GROUP_HEADER = "tuvalu.group";
+    static final String SOURCE_HEADER = "tuvalu.source";
+    static final String CLUSTER_HEADER = "tuvalu.cluster";
+    static final String INCARNATION_HEADER = "tuvalu.incarnation";
     static final String DESTINATION_HEADER = "tuvalu.dead_letter_topic";
 
     /** The copy's own timestamp is new, because retention would delete a copy with an old one early. */
@@ -28,8 +32,13 @@ record DeadLetterId(Origin origin, long offset, long version) {
 
     private static final String DEFAULT_TOPIC_SUFFIX = ".invalid";
 
-    /** {@code depth} counts the {@link DeadLetterWriter}s between that partition and the consumed one. It is 0 if another producer follows them. */
-    record Origin(String topic, int partition, int depth) {
+    /**
+     * One sequence of dead letters. Each group passes a partition at its own time.
+     *
+     * @param group empty for an unordered origin
+     * @param depth counts the {@link DeadLetterWriter}s between that partition and the consumed one; 0 if another producer follows them
+     */
+    record Origin(String topic, int partition, String group, int depth) {
         boolean isOrdered() {
             return depth > 0;
         }
@@ -62,8 +71,10 @@ record DeadLetterId(Origin origin, long offset, long version) {
                 .equals(Iterables.getFirst(
                         listHeadersFromLast(record, DESTINATION_HEADER), topics.getFirst() + DEFAULT_TOPIC_SUFFIX));
         long timestamp = findOriginalTimestamp(record).orElse(0L);
+        List<String> groups = listHeadersFromLast(record, GROUP_HEADER);
+        String group = isOrdered && index < groups.size() ? groups.get(index) : "";
         return Optional.of(new DeadLetterId(
-                new Origin(topics.get(index), partition, isOrdered ? index + 1 : 0),
+                new Origin(topics.get(index), partition, group, isOrdered ? index + 1 : 0),
                 offset,
                 isOrdered ? timestamp : RejectedRecords.computeChecksum(timestamp, record.value())));
     }
@@ -73,6 +84,12 @@ record DeadLetterId(Origin origin, long offset, long version) {
         return Optional.ofNullable(record.headers().lastHeader(TIMESTAMP_HEADER))
                 .map(DeadLetterId::decodeText)
                 .map(Longs::tryParse);
+    }
+
+    /** Returns the empty string for an absent header. */
+    static String readLastHeader(ConsumerRecord<byte[], byte[]> record, String name) {
+        Header header = record.headers().lastHeader(name);
+        return header == null ? "" : decodeText(header);
     }
 
     private static List<String> listHeadersFromLast(ConsumerRecord<byte[], byte[]> record, String name) {

@@ -1,8 +1,6 @@
 package dev.tuvalu.kafka;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.kafka.DeadLetterId.Origin;
 import dev.tuvalu.kafka.proto.ConsumerState;
@@ -10,10 +8,10 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
-import org.apache.kafka.common.KafkaException;
 
 /**
  * The dead letters that one partition has had, in bounded space. Per origin it lists the latest ones, and represents the earlier
@@ -26,8 +24,6 @@ final class DeadLetterIndex {
 
     /** Two writers of one origin can divide its records into different chunks. */
     private static final int MAX_DISORDER_PER_DEPTH = 2 * DeadLetterWriter.MAX_WRITES_IN_FLIGHT;
-
-    private static final int FORMAT_VERSION = 1;
 
     private record Position(long offset, long version) {}
 
@@ -57,9 +53,8 @@ final class DeadLetterIndex {
 
     private final SequencedMap<Origin, Window> windows = new LinkedHashMap<>();
 
-    /** {@code state} is empty, or a result of {@link #encodeState}. */
-    DeadLetterIndex(ByteString state) {
-        for (ConsumerState.Origin origin : parseState(state).getOriginsList()) {
+    DeadLetterIndex(ConsumerState state) {
+        for (ConsumerState.Origin origin : state.getOriginsList()) {
             var window = new Window();
             window.floor = new Position(origin.getFloorOffset(), origin.getFloorVersion());
             var position = new Position(0, 0);
@@ -69,7 +64,8 @@ final class DeadLetterIndex {
                         position.version() + origin.getVersionDeltas(index));
                 window.latest.add(position);
             }
-            windows.put(new Origin(origin.getTopic(), origin.getPartition(), origin.getDepth()), window);
+            windows.put(
+                    new Origin(origin.getTopic(), origin.getPartition(), origin.getGroup(), origin.getDepth()), window);
         }
     }
 
@@ -82,9 +78,9 @@ final class DeadLetterIndex {
     }
 
     /** Omits the least recently read origins beyond the size limit of a source's state. */
-    ByteString encodeState() {
+    List<ConsumerState.Origin> encodeOrigins() {
         var origins = new ArrayDeque<ConsumerState.Origin>();
-        long sizeBytes = CodedOutputStream.computeUInt32Size(ConsumerState.FORMAT_VERSION_FIELD_NUMBER, FORMAT_VERSION);
+        long sizeBytes = ConsumerStates.MAX_SPANS_BYTES;
         for (var entry : windows.reversed().entrySet()) {
             entry.getValue()
                     .limitSize(
@@ -98,17 +94,14 @@ final class DeadLetterIndex {
                 origins.addFirst(origin);
             }
         }
-        return ConsumerState.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
-                .addAllOrigins(origins)
-                .build()
-                .toByteString();
+        return List.copyOf(origins);
     }
 
     private static ConsumerState.Origin encodeOrigin(Origin origin, Window window) {
         var encoded = ConsumerState.Origin.newBuilder()
                 .setTopic(origin.topic())
                 .setPartition(origin.partition())
+                .setGroup(origin.group())
                 .setDepth(origin.depth())
                 .setFloorOffset(window.floor.offset())
                 .setFloorVersion(window.floor.version());
@@ -119,18 +112,5 @@ final class DeadLetterIndex {
             previous = position;
         }
         return encoded.build();
-    }
-
-    private static ConsumerState parseState(ByteString bytes) {
-        try {
-            ConsumerState state = ConsumerState.parseFrom(bytes);
-            if (state.getFormatVersion() > FORMAT_VERSION) {
-                throw new KafkaException("The source's state has format version %d; expected at most %d"
-                        .formatted(state.getFormatVersion(), FORMAT_VERSION));
-            }
-            return state;
-        } catch (InvalidProtocolBufferException error) {
-            throw new KafkaException("The source's state is not that of \"tuvalu consume\"", error);
-        }
     }
 }

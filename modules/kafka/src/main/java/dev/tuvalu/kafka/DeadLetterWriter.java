@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.kafka.proto.ConsumerState.Span;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -33,6 +35,9 @@ final class DeadLetterWriter {
         }
     }
 
+    /** The source that has rejected the records, as it is stored after their batch. */
+    private record Rejecter(String clusterId, String sourceName, List<Span> spans) {}
+
     private final Producer<byte[], byte[]> producer;
     private final ConsumerSettings settings;
 
@@ -42,26 +47,27 @@ final class DeadLetterWriter {
     }
 
     /** Returns when the brokers have acknowledged every record, after any outage. One that is too large is written without its content. */
-    void writeRecords(List<InvalidRecord> records) {
-        Lists.partition(records, MAX_WRITES_IN_FLIGHT).forEach(this::writeChunk);
+    void writeRecords(String clusterId, Source source, List<InvalidRecord> records) {
+        var rejecter = new Rejecter(clusterId, source.getName(), ConsumerStates.listSpans(source));
+        Lists.partition(records, MAX_WRITES_IN_FLIGHT).forEach(chunk -> writeChunk(rejecter, chunk));
     }
 
-    private void writeChunk(List<InvalidRecord> records) {
+    private void writeChunk(Rejecter rejecter, List<InvalidRecord> records) {
         List<Future<RecordMetadata>> writes =
-                records.stream().map(this::sendCopy).toList();
+                records.stream().map(invalid -> sendCopy(rejecter, invalid)).toList();
         for (int index = 0; index < records.size(); index++) {
             InvalidRecord invalid = records.get(index);
             if (awaitFailure(writes.get(index)) != null) {
-                KafkaCalls.retryCall(() -> writeRecord(invalid));
+                KafkaCalls.retryCall(() -> writeRecord(rejecter, invalid));
             }
         }
     }
 
-    private boolean writeRecord(InvalidRecord invalid) {
-        Throwable failure = awaitFailure(sendCopy(invalid));
+    private boolean writeRecord(Rejecter rejecter, InvalidRecord invalid) {
+        Throwable failure = awaitFailure(sendCopy(rejecter, invalid));
         if (failure instanceof RecordTooLargeException) {
-            failure = awaitFailure(
-                    sendRecord(new ProducerRecord<>(settings.deadLetterTopic(), PARTITION, null, null), invalid));
+            failure = awaitFailure(sendRecord(
+                    new ProducerRecord<>(settings.deadLetterTopic(), PARTITION, null, null), rejecter, invalid));
         }
         if (failure != null) {
             throw new KafkaException(
@@ -72,14 +78,18 @@ final class DeadLetterWriter {
         return true;
     }
 
-    private Future<RecordMetadata> sendCopy(InvalidRecord invalid) {
+    private Future<RecordMetadata> sendCopy(Rejecter rejecter, InvalidRecord invalid) {
         ConsumerRecord<byte[], byte[]> original = invalid.original();
         var copy = new ProducerRecord<>(settings.deadLetterTopic(), PARTITION, original.key(), original.value());
         original.headers().forEach(copy.headers()::add);
-        return sendRecord(copy, invalid);
+        return sendRecord(copy, rejecter, invalid);
     }
 
-    private Future<RecordMetadata> sendRecord(ProducerRecord<byte[], byte[]> deadLetter, InvalidRecord invalid) {
+    private Future<RecordMetadata> sendRecord(
+            ProducerRecord<byte[], byte[]> deadLetter, Rejecter rejecter, InvalidRecord invalid) {
+        String incarnation = ConsumerStates.findIncarnation(
+                        rejecter.spans(), invalid.original().offset())
+                .orElse("");
         deadLetter
                 .headers()
                 .add(DeadLetterId.TOPIC_HEADER, encodeText(invalid.original().topic()))
@@ -89,7 +99,10 @@ final class DeadLetterWriter {
                 .add(DeadLetterId.OFFSET_HEADER, encodeText(invalid.original().offset()))
                 .add(DeadLetterId.TIMESTAMP_HEADER, encodeText(DeletionFilter.getTimestamp(invalid.original())))
                 .add(DeadLetterId.DESTINATION_HEADER, encodeText(settings.deadLetterTopic()))
-                .add("tuvalu.group", encodeText(settings.group()))
+                .add(DeadLetterId.GROUP_HEADER, encodeText(settings.group()))
+                .add(DeadLetterId.SOURCE_HEADER, encodeText(rejecter.sourceName()))
+                .add(DeadLetterId.CLUSTER_HEADER, encodeText(rejecter.clusterId()))
+                .add(DeadLetterId.INCARNATION_HEADER, encodeText(incarnation))
                 .add("tuvalu.error", encodeText(invalid.error()));
         return producer.send(deadLetter);
     }

@@ -6,5 +6,6 @@ package dev.tuvalu.kafka;
  * @param eventCount the events that the cluster has acknowledged
  * @param invalidCount the records that were written to the dead-letter topic
  * @param droppedCount the records that name an ID that was deleted after them
+ * @param foreignCount the dead letters of other clusters
  */
-public record RecordCounts(long eventCount, long invalidCount, long droppedCount) {}
+public record RecordCounts(long eventCount, long invalidCount, long droppedCount, long foreignCount) {}

@@ -46,6 +46,7 @@ final class RecordSink {
 
     private final BiFunction<SendEventsRequest, CallListener, CompletableFuture<TokenResponse>> sendEvents;
     private final Supplier<ClusterOffsets> fetchOffsets;
+    private final Supplier<ClusterIncarnation> getIncarnation;
     private final DeadLetterWriter deadLetters;
     private final Function<Source, List<InvalidRecord>> readUnreportedRecords;
     private final ConsumerSettings settings;
@@ -56,12 +57,14 @@ final class RecordSink {
     RecordSink(
             BiFunction<SendEventsRequest, CallListener, CompletableFuture<TokenResponse>> sendEvents,
             Supplier<ClusterOffsets> fetchOffsets,
+            Supplier<ClusterIncarnation> getIncarnation,
             DeadLetterWriter deadLetters,
             Function<Source, List<InvalidRecord>> readUnreportedRecords,
             ConsumerSettings settings,
             ConsumerMetrics metrics) {
         this.sendEvents = sendEvents;
         this.fetchOffsets = fetchOffsets;
+        this.getIncarnation = getIncarnation;
         this.deadLetters = deadLetters;
         this.readUnreportedRecords = readUnreportedRecords;
         this.settings = settings;
@@ -83,7 +86,9 @@ final class RecordSink {
             Consumer<String> onFenced) {
         return metrics.timeBatch(() -> {
             writeUnreportedRecords(stored);
-            BatchRecords batch = BatchRecords.classifyRecords(stored, records);
+            ClusterIncarnation incarnation = getIncarnation.get();
+            BatchRecords batch = BatchRecords.classifyRecords(
+                    stored, records, incarnation, new DeadLetterFilter(incarnation.clusterId(), fetchOffsets));
             return saveWithRetries(
                     stored,
                     batch,
@@ -111,6 +116,7 @@ final class RecordSink {
             rejected.forEach(invalid ->
                     request.getSourceBuilder().addRejectedRecords(RejectedRecords.createRejection(invalid.original())));
             batch.state().ifPresent(request.getSourceBuilder()::setState);
+            request.getSourceBuilder().setStateSurvivesRewind(batch.state().isPresent() && !batch.hasDeadLetters());
             TokenResponse response;
             try {
                 response = sendBatch(request.build(), resends);
@@ -133,15 +139,16 @@ final class RecordSink {
                 metrics.savedEvents.increment(eventCount);
                 metrics.droppedRecords.increment(decoded.droppedCount());
                 metrics.repeatedRecords.increment(batch.copyCount());
+                metrics.foreignRecords.increment(batch.foreignCount());
             }
             if (response.getDuplicate()) {
                 return finishDuplicate(range, decoder);
             }
-            writeDeadLetters(rejected);
             Source advanced = stored.toBuilder()
                     .setOffset(range.getEndOffset())
                     .setState(batch.state().orElse(stored.getState()))
                     .build();
+            writeDeadLetters(advanced, rejected);
             return rejected.isEmpty()
                     ? Optional.of(removeReportedRecords(advanced))
                     : confirmDeadLetters(advanced, decoder);
@@ -162,7 +169,7 @@ final class RecordSink {
         if (RejectedRecords.listUnreported(source).isEmpty()) {
             return false;
         }
-        writeDeadLetters(readUnreportedRecords.apply(source));
+        writeDeadLetters(source, readUnreportedRecords.apply(source));
         return true;
     }
 
@@ -193,8 +200,8 @@ final class RecordSink {
                 .build();
     }
 
-    private void writeDeadLetters(List<InvalidRecord> records) {
-        deadLetters.writeRecords(records);
+    private void writeDeadLetters(Source source, List<InvalidRecord> records) {
+        deadLetters.writeRecords(getIncarnation.get().clusterId(), source, records);
         metrics.invalidRecords.increment(records.size());
     }
 

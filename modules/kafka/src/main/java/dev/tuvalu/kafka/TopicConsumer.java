@@ -59,6 +59,7 @@ public final class TopicConsumer {
                             return client.sendEvents(request, listener);
                         },
                         () -> ClusterOffsets.fetchOffsets(client),
+                        () -> ClusterIncarnation.fromTopology(client.getTopology()),
                         new DeadLetterWriter(producer, settings),
                         new RejectedRecordReader(
                                 settings,
@@ -109,7 +110,7 @@ public final class TopicConsumer {
 
     /** A copy of a cluster has the original's ID, and its consumers must not share the partitions with the original's. */
     private static String formatIncarnation(Topology topology) {
-        return topology.getClusterId() + "/" + topology.getIncarnation();
+        return ClusterIncarnation.fromTopology(topology).formatName();
     }
 
     /** Kafka's outermost message, such as "Failed to construct kafka consumer", rarely names the cause. */

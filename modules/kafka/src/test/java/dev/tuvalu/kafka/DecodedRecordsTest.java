@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ImmutableMap;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.RowOperations;
@@ -76,7 +77,10 @@ class DecodedRecordsTest {
     void dropsADeadLetterWhoseOriginalPrecedesTheDeletion() {
         var producer = new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer());
         new DeadLetterWriter(producer, createSettings(false))
-                .writeRecords(List.of(new DeadLetterWriter.InvalidRecord(createRecord(99, "[]", "gone"), "error")));
+                .writeRecords(
+                        "cluster",
+                        Source.getDefaultInstance(),
+                        List.of(new DeadLetterWriter.InvalidRecord(createRecord(99, "[]", "gone"), "error")));
         ConsumerRecord<byte[], byte[]> deadLetter = createRecord(101, "[]", "gone");
         producer.history().getFirst().headers().forEach(deadLetter.headers()::add);
 

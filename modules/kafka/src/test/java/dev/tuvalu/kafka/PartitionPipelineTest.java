@@ -79,6 +79,7 @@ class PartitionPipelineTest {
     private final ConsumerMetrics metrics = new ConsumerMetrics(nowNanos::get);
     private final Source.Builder storedSource = Source.newBuilder().setName("kafka/id/0/feed");
     private final SortedMap<Long, ConsumerRecord<byte[], byte[]>> topicRecords = new TreeMap<>();
+    private final List<Source> earlierSources = new ArrayList<>();
     private String topic = "events";
     private PartitionPipeline pipeline = createPipeline(Long.MAX_VALUE, false, Runnable::run);
     private final Queue<Topology> topologies = new ArrayDeque<>();
@@ -118,7 +119,7 @@ class PartitionPipelineTest {
 
         assertThat(sentBatches).containsExactly("0-1 [0]");
         assertThat(pipeline.isRefused()).isTrue();
-        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(0, 0, 0));
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(0, 0, 0, 0));
     }
 
     @ParameterizedTest
@@ -142,7 +143,7 @@ class PartitionPipelineTest {
         submitRecords(4, createRecord(0, "{}"), createRecord(1), createRecord(2), createRecord(3));
 
         assertThat(sentBatches).containsExactly("0-2 []", "2-4 [3]");
-        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 1, 2));
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 1, 2, 0));
     }
 
     @Test
@@ -155,7 +156,7 @@ class PartitionPipelineTest {
 
         assertThat(sentBatches).containsExactly("0-2 [1]", "0-2 []", "2-3 [2]");
         assertThat(producer.history()).hasSize(1);
-        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 1, 1));
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 1, 1, 0));
     }
 
     @Test
@@ -173,7 +174,7 @@ class PartitionPipelineTest {
 
         assertThat(sentBatches).containsExactly("0-2 [0, 1]", "0-2 [0, 1]", "0-2 [1]");
         assertThat(producer.history()).hasSize(1);
-        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 1, 0));
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 1, 0, 0));
     }
 
     @Test
@@ -371,7 +372,7 @@ class PartitionPipelineTest {
 
         submitRecords(1, createRecord(0));
 
-        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 0, 0));
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(1, 0, 0, 0));
     }
 
     @Test
@@ -459,7 +460,7 @@ class PartitionPipelineTest {
 
         submitInvalidRecords(0, 500);
 
-        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(0, 500, 0));
+        assertThat(metrics.getCounts()).isEqualTo(new RecordCounts(0, 500, 0, 0));
     }
 
     @Test
@@ -504,6 +505,7 @@ class PartitionPipelineTest {
         var sink = new RecordSink(
                 (request, _) -> sendEvents(request),
                 this::fetchOffsets,
+                () -> new ClusterIncarnation("cluster", "1"),
                 new DeadLetterWriter(producer, settings),
                 new RejectedRecordReader(settings, this::createConsumer, () -> TOPOLOGY)::readRecords,
                 settings,
@@ -558,6 +560,8 @@ class PartitionPipelineTest {
             deadLetter.headers().forEach(records.getLast().headers()::add);
         }
         topic += ".invalid";
+        earlierSources.add(storedSource.build());
+        storedSource.setName("kafka/%s/0/feed".formatted(topic));
         producer.clear();
         topicRecords.clear();
         storedSource.clearOffset().clearState();
@@ -574,7 +578,9 @@ class PartitionPipelineTest {
     }
 
     private ClusterOffsets fetchOffsets() {
-        return new ClusterOffsets(SourceNames.indexSources(List.of(storedSource.build())), /* isExhaustive= */ false);
+        var sources = new ArrayList<>(earlierSources);
+        sources.add(storedSource.build());
+        return new ClusterOffsets(SourceNames.indexSources(sources), /* isExhaustive= */ false);
     }
 
     private CompletableFuture<TokenResponse> sendEvents(SendEventsRequest request) {

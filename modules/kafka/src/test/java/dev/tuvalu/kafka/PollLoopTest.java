@@ -162,6 +162,7 @@ class PollLoopTest {
                 new RecordSink(
                         client::sendEvents,
                         () -> ClusterOffsets.fetchOffsets(client),
+                        () -> ClusterIncarnation.fromTopology(client.getTopology()),
                         new DeadLetterWriter(new MockProducer<>(), SETTINGS),
                         _ -> List.of(),
                         SETTINGS,

@@ -23,7 +23,7 @@ import java.util.Set;
 /**
  * Edits a header's source offsets after a loss of entries, so that none directly follows lost records. An offset returns to the
  * start of batches that no shard has trained. If the records before it may be lost for some shard, its source is removed. So is a
- * source whose state such a batch has replaced, because the earlier state is unknown.
+ * source whose state such a batch has replaced, because the earlier state is unknown, unless the new one survives a rewind.
  */
 public final class SourceEditor {
     private final Map<Fingerprint, Long> rewoundOffsets = new HashMap<>();
@@ -70,7 +70,7 @@ public final class SourceEditor {
     private void rewindSource(Fingerprint source, SourceRange range) {
         rewoundOffsets.putIfAbsent(source, range.getStartOffset());
         rewoundRejections.putAll(source, range.getRejectedRecordsList());
-        if (range.hasState()) {
+        if (range.hasState() && !range.getStateSurvivesRewind()) {
             uncertainSources.add(source);
         }
     }

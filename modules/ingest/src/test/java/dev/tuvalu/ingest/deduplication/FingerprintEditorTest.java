@@ -158,6 +158,21 @@ final class FingerprintEditorTest {
     }
 
     @Test
+    void sourceIsRewoundWithAStateThatSurvivesARewind() {
+        SendEventsRequest.Builder batch = createSourceBatch(0).toBuilder();
+        ByteString state = ByteString.copyFromUtf8("at any offset");
+        batch.getSourceBuilder().setState(state).setStateSurvivesRewind(true);
+        FingerprintEditor editor = readCopyAfter(batch.build());
+
+        editor.addBatch(summarizedBatches.getFirst(), Outcome.UNTRAINED);
+        restartFromCheckpoint(editor);
+
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .containsExactly(
+                        Source.newBuilder().setName("source").setState(state).build());
+    }
+
+    @Test
     void removedSourceAcceptsEventsOnlyAfterItsOffsetIsSet() {
         FingerprintEditor editor = readCopyAfter(createSourceBatch(0));
         editor.addUnknownEntry(/* followsHeader= */ false);

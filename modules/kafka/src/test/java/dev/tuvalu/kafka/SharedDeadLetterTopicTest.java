@@ -1,0 +1,214 @@
+package dev.tuvalu.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.core.data.DeletionSet;
+import dev.tuvalu.core.data.Schema;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Several clusters consume the topic "events", with the default dead-letter topic. Each record's user is its offset. */
+class SharedDeadLetterTopicTest {
+    private static final Topology TOPOLOGY =
+            Schema.fromConfig(ConfigFactory.load()).buildTopology().build();
+
+    private final Map<String, List<ConsumerRecord<byte[], byte[]>>> topics = new HashMap<>();
+    private final Cluster first = new Cluster("first", "1");
+
+    /** The other cluster's dead letters come first, and are more than the index lists. */
+    @ParameterizedTest
+    @CsvSource({"second, other", "second, feed", "first, other", "first, feed"})
+    void eachClusterTrainsEachRecordOnce(String secondId, String secondGroup) {
+        var second = new Cluster(secondId, "2");
+        produceEvents("like", 10);
+        produceEvents("share", 10);
+        produceEvents("skip", DeadLetterIndex.LISTED_ID_COUNT + 500);
+
+        second.consumeTopic("events", secondGroup, "share", "skip");
+        first.consumeTopic("events", "feed", "like", "share");
+        first.consumeTopic("events.invalid", "retry");
+        second.consumeTopic("events.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+        assertEachRecordIsTrainedOnce(second);
+        assertThat(second.metrics.getCounts().foreignCount()).isEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"restored, 1", "first, 2"})
+    void restoredOrCopiedClusterTrainsOnlyTheEarlierDeadLettersOfItsOriginal(String clusterId, String incarnation) {
+        produceEvents("like", 10);
+        first.consumeTopic("events", "feed", "like");
+        var copy = new Cluster(clusterId, incarnation);
+        copy.sources.putAll(first.sources);
+        produceEvents("like", 10);
+        first.consumeTopic("events", "feed", "like");
+        copy.consumeTopic("events", "feed");
+        produceEvents("like", 10);
+        first.consumeTopic("events", "feed", "like");
+
+        copy.consumeTopic("events.invalid", "retry");
+        copy.consumeTopic("events", "feed");
+
+        assertEachRecordIsTrainedOnce(copy);
+    }
+
+    @Test
+    void trainsDeadLettersOfMoreIncarnationsThanTheStateLists() {
+        for (int index = 0; index < 2 * ConsumerStates.MAX_SPAN_COUNT; index++) {
+            first.incarnation = new ClusterIncarnation("first", "restart-" + index);
+            produceEvents("like", 1);
+            first.consumeTopic("events", "feed", "like");
+        }
+
+        first.consumeTopic("events.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @Test
+    void trainsTheDeadLettersOfARemovedSourceWithItsGroup() {
+        produceEvents("like", 10);
+        first.consumeTopic("events", "feed", "like");
+        first.sources.clear();
+
+        first.consumeTopic("events.invalid", "feed");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @Test
+    void selectsTheDeadLettersOfAnOlderReleaseByTheirGroup() {
+        produceEvents("like", 10);
+        produceEvents("skip", DeadLetterIndex.LISTED_ID_COUNT + 500);
+        new Cluster("second", "1").consumeTopic("events", "other", "skip");
+        first.consumeTopic("events", "feed", "like");
+        for (ConsumerRecord<byte[], byte[]> deadLetter : getRecords("events.invalid")) {
+            List.of("source", "cluster", "incarnation", "dead_letter_topic")
+                    .forEach(name -> deadLetter.headers().remove("tuvalu." + name));
+        }
+
+        first.consumeTopic("events.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @Test
+    void trainsACorrectedRecordOnceWhicheverClusterHasRejectedIt() {
+        produceEvents("like", 1);
+        new Cluster("second", "1").consumeTopic("events", "other", "like");
+        new Cluster("third", "1").consumeTopic("events", "feed", "like");
+        for (ConsumerRecord<byte[], byte[]> deadLetter : getRecords("events.invalid")) {
+            deadLetter
+                    .headers()
+                    .forEach(appendRecord("corrected", deadLetter.value()).headers()::add);
+        }
+
+        first.consumeTopic("corrected", "feed");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    private void assertEachRecordIsTrainedOnce(Cluster cluster) {
+        assertThat(cluster.trainedUsers.stream().sorted().toList())
+                .isEqualTo(
+                        LongStream.range(0, getRecords("events").size()).boxed().toList());
+    }
+
+    private void produceEvents(String action, int count) {
+        IntStream.range(0, count)
+                .forEach(_ -> appendRecord(
+                        "events",
+                        "{\"user\": %d, \"clip\": 2, \"author\": 3, \"category\": 4, \"action\": \"%s\"}"
+                                .formatted(getRecords("events").size(), action)
+                                .getBytes(UTF_8)));
+    }
+
+    private ConsumerRecord<byte[], byte[]> appendRecord(String topic, byte[] value) {
+        List<ConsumerRecord<byte[], byte[]>> records = getRecords(topic);
+        records.add(new ConsumerRecord<>(topic, 0, records.size(), null, value));
+        return records.getLast();
+    }
+
+    private List<ConsumerRecord<byte[], byte[]>> getRecords(String topic) {
+        return topics.computeIfAbsent(topic, _ -> new ArrayList<>());
+    }
+
+    /** Saves every batch. */
+    private final class Cluster {
+        private final Map<String, Source> sources = new HashMap<>();
+        private final List<Long> trainedUsers = new ArrayList<>();
+        private final ConsumerMetrics metrics = new ConsumerMetrics();
+        private ClusterIncarnation incarnation;
+
+        Cluster(String clusterId, String incarnation) {
+            this.incarnation = new ClusterIncarnation(clusterId, incarnation);
+        }
+
+        void consumeTopic(String topic, String group, String... unknownActions) {
+            Topology.Builder topology = TOPOLOGY.toBuilder();
+            Set.of(unknownActions).forEach(topology::removeActionLabels);
+            var settings = new ConsumerSettings(
+                    "", topic, group, topic + ".invalid", ImmutableMap.of(), null, null, true, false);
+            var producer = new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer());
+            var sink = new RecordSink(
+                    (request, _) -> saveBatch(request),
+                    () -> new ClusterOffsets(SourceNames.indexSources(List.copyOf(sources.values())), false),
+                    () -> incarnation,
+                    new DeadLetterWriter(producer, settings),
+                    _ -> List.of(),
+                    settings,
+                    metrics);
+            DecodedRecords.Decoder decoder = (range, records) -> DecodedRecords.decodeRecords(
+                    topology.build(), topology::build, DeletionSet.EMPTY, settings, range, records);
+            String name = "kafka/%s/0/%s".formatted(topic, group);
+            Source source = sources.computeIfAbsent(
+                    name, _ -> Source.newBuilder().setName(name).build());
+            List<ConsumerRecord<byte[], byte[]>> records = getRecords(topic);
+            for (var batch : Lists.partition(records.subList((int) source.getOffset(), records.size()), 250)) {
+                var range = SourceRange.newBuilder()
+                        .setName(name)
+                        .setStartOffset(source.getOffset())
+                        .setEndOffset(source.getOffset() + batch.size())
+                        .build();
+                source = sink.saveRecords(source, batch, decoder.decodeRecords(range, batch), decoder, _ -> {})
+                        .orElseThrow();
+            }
+            producer.history()
+                    .forEach(copy -> copy.headers()
+                            .forEach(appendRecord(copy.topic(), copy.value()).headers()::add));
+        }
+
+        private CompletableFuture<TokenResponse> saveBatch(SendEventsRequest request) {
+            SourceRange range = request.getSource();
+            trainedUsers.addAll(request.getColumns(0).getIdsList());
+            Source.Builder source = sources.get(range.getName()).toBuilder().setOffset(range.getEndOffset());
+            sources.put(range.getName(), (range.hasState() ? source.setState(range.getState()) : source).build());
+            return CompletableFuture.completedFuture(TokenResponse.newBuilder()
+                    .setSourceOffset(range.getEndOffset())
+                    .build());
+        }
+    }
+}
