@@ -36,6 +36,23 @@ in place of 32 sent 5M events in 11.3 to 12.4 s in place of 12.8 to 23.3 s. That
 
 The first version started a source with a batch without columns. The test double accepted it, and the first real cluster did not.
 
+## Gaps after a repair
+
+One offset cannot express lost batches that a surviving one follows. The first version therefore reported them as duplicates, and its test lost only a suffix.
+A review found that by comparing the test with the released one. The options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Rewind the source, and discard its surviving batches | It destroys acknowledged data, and the input may no longer exist. |
+| A list of gaps in the source | The leader would need a second rule for accepting batches, and checkpoints and snapshots a new field. |
+| **A source per gap** | Chosen. Its offset gives exactly-once, snapshots and nested gaps without a change to the leader. |
+
+A gap's source starts at 0, because a later repair removes an idle source at a higher offset, and a rewinding restore returns it to 0. That restore also rewinds the parent, so the
+replay limits a gap to what the parent has passed, and finishes it first. The repair knows a gap exactly from an ingest node's summaries, or from the surviving batches and the
+checkpoint around entries that no shard has reached. Otherwise the gap is uncertain.
+
+`consume` does not use gaps: it would need a second reader per partition, with its own dead letters. The repair's report names its gaps.
+
 ## Measurements
 
 Default local clusters, commit 2193a2d8 against the new command, alternately. Other work kept the load average of the 32 cores at

@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SourceRange;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -77,5 +78,11 @@ public record RoutingHash(long high, long low) {
     private static void hashString(Hasher hasher, String text) {
         byte[] bytes = text.getBytes(UTF_8);
         hasher.putInt(bytes.length).putBytes(bytes);
+    }
+
+    public static RoutingHash computeForSource(String name) {
+        return compute(SendEventsRequest.newBuilder()
+                .setSource(SourceRange.newBuilder().setName(name))
+                .build());
     }
 }

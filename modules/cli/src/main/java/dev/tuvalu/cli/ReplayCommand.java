@@ -42,7 +42,8 @@ final class ReplayCommand extends Subcommand {
 
     @Option(
             names = "--allow-lost-offsets",
-            description = "Starts at the first event where the cluster may have lost or removed this replay's offset.")
+            description = "Starts at the first event where the cluster may have lost or removed this replay's offset,"
+                    + " and sends lost events that some shards may have trained.")
     private boolean allowsLostOffsets;
 
     @Override

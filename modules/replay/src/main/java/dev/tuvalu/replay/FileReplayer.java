@@ -29,7 +29,8 @@ public final class FileReplayer {
      *
      * @param replayId distinguishes deliberate repetitions of one input
      * @param eventsPerSecond limits the sending rate; may be infinite
-     * @param allowsLostOffsets whether a source starts at the first event although its offset may have been lost
+     * @param allowsLostOffsets whether a source starts at the first event although its offset may have been lost, and
+     *     whether lost events are sent although some shards may have trained them
      */
     public record Options(String replayId, double eventsPerSecond, boolean allowsLostOffsets) {}
 
@@ -38,7 +39,11 @@ public final class FileReplayer {
      *
      * @param resentCount the part of {@code savedCount} that was reported as a duplicate of an attempt without a response
      */
-    public record Result(long savedCount, long resentCount) {}
+    public record Result(long savedCount, long resentCount) {
+        Result addCounts(Result other) {
+            return new Result(savedCount + other.savedCount, resentCount + other.resentCount);
+        }
+    }
 
     private static final class Stripe {
         private final StripeSender sender;
@@ -81,11 +86,30 @@ public final class FileReplayer {
         ReplayIdentity identity = selectIdentity(history, options.replayId(), cluster);
         var offsets = new ReplayOffsets(cluster, history.getSchema(), identity);
         offsets.readSources();
-        if (offsets.isFinished()) {
+        var gaps = new GapSender(identity, offsets, options);
+        if (offsets.isFinished() && !gaps.hasGaps()) {
             return new Result(0, 0);
         }
         offsets.startSources(options.allowsLostOffsets());
-        Result result;
+        Result result = gaps.sendGaps(history, cluster);
+        if (!offsets.isFinished()) {
+            result = result.addCounts(sendStripes(history, options, cluster, identity, offsets));
+        }
+        offsets.readSources();
+        if (!offsets.isFinished()) {
+            throw ReplayOffsets.createRewindError();
+        }
+        gaps.checkNoGapRemains();
+        return result;
+    }
+
+    private static Result sendStripes(
+            SortedEvents history,
+            Options options,
+            ReplayCluster cluster,
+            ReplayIdentity identity,
+            ReplayOffsets offsets)
+            throws IOException {
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             List<Stripe> stripes = identity.sourceNames().stream()
                     .map(name -> new Stripe(
@@ -93,16 +117,11 @@ public final class FileReplayer {
                             executor))
                     .toList();
             try {
-                result = new FileReplayer(identity, stripes, options.eventsPerSecond()).sendRows(history);
+                return new FileReplayer(identity, stripes, options.eventsPerSecond()).sendRows(history);
             } finally {
                 executor.shutdownNow();
             }
         }
-        offsets.readSources();
-        if (!offsets.isFinished()) {
-            throw ReplayOffsets.createRewindError();
-        }
-        return result;
     }
 
     /** A restored snapshot may hold the offsets of a replay into a cluster that lacked the last features. */
@@ -129,14 +148,11 @@ public final class FileReplayer {
 
     private Result sendRows(SortedEvents history) throws IOException {
         history.forEachRow("Sending", this::addRow);
-        long savedCount = 0;
-        long resentCount = 0;
+        var result = new Result(0, 0);
         for (Stripe stripe : stripes) {
-            Result result = stripe.waitForResult();
-            savedCount += result.savedCount();
-            resentCount += result.resentCount();
+            result = result.addCounts(stripe.waitForResult());
         }
-        return new Result(savedCount, resentCount);
+        return result;
     }
 
     private void addRow(Event row) throws IOException {

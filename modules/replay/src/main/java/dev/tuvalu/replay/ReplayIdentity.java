@@ -2,9 +2,8 @@ package dev.tuvalu.replay;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.tuvalu.api.ReplayGap;
 import dev.tuvalu.api.RoutingHash;
-import dev.tuvalu.api.v1.SendEventsRequest;
-import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.dataset.Event;
 import dev.tuvalu.dataset.sort.SortedEvents;
@@ -60,7 +59,7 @@ record ReplayIdentity(
     }
 
     static String formatPrefix(long endOffset, int featureCount) {
-        return "replay/" + endOffset + "/" + featureCount + "/";
+        return ReplayGap.SOURCE_PREFIX + endOffset + "/" + featureCount + "/";
     }
 
     /** A user's rows share a stripe, and so reach one worker in their order. */
@@ -94,10 +93,7 @@ record ReplayIdentity(
     }
 
     private static int computeRoutingResidue(String sourceName) {
-        return RoutingHash.compute(SendEventsRequest.newBuilder()
-                        .setSource(SourceRange.newBuilder().setName(sourceName))
-                        .build())
-                .selectPartition(ROUTING_MODULUS);
+        return RoutingHash.computeForSource(sourceName).selectPartition(ROUTING_MODULUS);
     }
 
     private static final class RowHasher {

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Reads and starts the sources of one replay. Invariants:
@@ -40,6 +41,10 @@ final class ReplayOffsets {
     /** Returns 0 for an absent source. The value is that of the latest {@link #readSources}. */
     long getOffset(String sourceName) {
         return sources.getOrDefault(sourceName, Source.getDefaultInstance()).getOffset();
+    }
+
+    Set<String> listSourceNames() {
+        return sources.keySet();
     }
 
     boolean isFinished() {

@@ -72,10 +72,15 @@ final class StripeSender {
                 sendEntries(entries, endOffset);
             }
         }
+        return getResult();
+    }
+
+    FileReplayer.Result getResult() {
         return new FileReplayer.Result(savedCount, resentCount);
     }
 
-    private void sendEntries(List<Entry> entries, long endOffset) throws IOException {
+    /** Advances the source to {@code endOffset}, with those of {@code entries} that it has not passed. */
+    void sendEntries(List<Entry> entries, long endOffset) throws IOException {
         int start = 0;
         while (sourceOffset < endOffset) {
             while (start < entries.size() && entries.get(start).offset() < sourceOffset) {

@@ -2,6 +2,7 @@ package dev.tuvalu.replay;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.EventOutcomes;
+import dev.tuvalu.api.ReplayGap;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Source;
@@ -55,6 +56,18 @@ final class FakeCluster implements ReplayCluster {
             SourceRange range = batches.removeLast().getSource();
             setOffset(range, range.getStartOffset());
         }
+    }
+
+    /** Discards the batches {@code [fromIndex, toIndex)}, and stores a gap for each, as a repair does if later ones survive. */
+    synchronized void loseBatches(int fromIndex, int toIndex, boolean isUncertain) {
+        List<SendEventsRequest> lostBatches = batches.subList(fromIndex, toIndex);
+        for (SendEventsRequest batch : lostBatches) {
+            SourceRange range = batch.getSource();
+            String name = new ReplayGap(range.getName(), range.getStartOffset(), range.getEndOffset(), isUncertain)
+                    .formatName(4);
+            sources.put(name, Source.newBuilder().setName(name).build());
+        }
+        lostBatches.clear();
     }
 
     private synchronized Acknowledgement saveBatch(SendEventsRequest batch) {

@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -91,6 +92,75 @@ class FileReplayerTest {
         replayTexts(EVENTS);
 
         assertEachUserWasSavedOnce();
+    }
+
+    @Test
+    void resendsTheLostBeginningOfAReplayOnce() throws IOException {
+        replayTexts(EVENTS);
+        cluster.loseBatches(0, 10, /* isUncertain= */ false);
+        int lostCount = EVENT_COUNT - cluster.listUsers().size();
+
+        assertThat(replayTexts(EVENTS).savedCount()).isEqualTo(lostCount);
+        assertThat(replayTexts(EVENTS).savedCount()).isZero();
+        assertEachUserWasSavedOnce();
+    }
+
+    @Test
+    void resendsLostEventsOnceThroughAnInterruptionAndTheirSecondLoss() throws IOException {
+        interruptReplay(40_000, EVENTS);
+        cluster.loseBatches(5, 25, /* isUncertain= */ false);
+        int batchCount = cluster.batches.size();
+        maxBatchEvents = 100;
+        interruptReplay(cluster.listUsers().size() + 1_000, EVENTS);
+        cluster.loseBatches(batchCount, batchCount + 3, /* isUncertain= */ false);
+
+        replayTexts(EVENTS);
+
+        assertEachUserWasSavedOnce();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotResendAGapThatItsRewoundSourceCovers(boolean isUncertain) throws IOException {
+        replayTexts(EVENTS);
+        cluster.loseBatches(0, 10, isUncertain);
+        cluster.batches.clear();
+        cluster.sources.replaceAll(
+                (_, source) -> source.toBuilder().clearOffset().build());
+
+        interruptReplay(60_000, EVENTS);
+        replayTexts(EVENTS);
+
+        assertEachUserWasSavedOnce();
+    }
+
+    @Test
+    void resendsEventsThatAShardMayHaveTrainedOnlyOnRequest() throws IOException {
+        interruptReplay(40_000, EVENTS);
+        int savedCount = cluster.listUsers().size();
+        cluster.loseBatches(0, 10, /* isUncertain= */ true);
+        int lostCount = savedCount - cluster.listUsers().size();
+
+        assertThatIOException()
+                .isThrownBy(() -> replayTexts(EVENTS))
+                .withMessageContainingAll("may have trained", "--allow-lost-offsets", "/uncertain-gap/");
+        allowsLostOffsets = true;
+
+        assertThat(replayTexts(EVENTS).savedCount()).isEqualTo(lostCount);
+        assertEachUserWasSavedOnce();
+    }
+
+    @Test
+    void failsIfARepairLosesEventsWhileItRuns() throws IOException {
+        interruptReplay(40_000, EVENTS);
+        var isLost = new AtomicBoolean();
+        cluster.beforeBatch = _ -> {
+            if (!isLost.getAndSet(true)) {
+                cluster.loseBatches(0, 1, /* isUncertain= */ false);
+            }
+        };
+
+        assertThatIOException().isThrownBy(() -> replayTexts(EVENTS)).withMessageContaining("Run the command again");
     }
 
     @ParameterizedTest

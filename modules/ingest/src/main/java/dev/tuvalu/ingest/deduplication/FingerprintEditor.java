@@ -60,7 +60,7 @@ public final class FingerprintEditor {
     private final FingerprintSet intactBatches = new FingerprintSet();
     private final Map<Fingerprint, Outcome> lostBatches = new HashMap<>();
     private final SourceEditor sources = new SourceEditor();
-    private Optional<String> lostOffsetsMarker = Optional.empty();
+    private final List<String> addedSourceNames = new ArrayList<>();
     /** From this second on, a fingerprint without a known batch may belong to a lost entry. */
     private int firstUncertainSecond = Integer.MAX_VALUE;
 
@@ -155,7 +155,12 @@ public final class FingerprintEditor {
 
     /** Records that a source without an offset may have trained records, so that it does not start again by itself. */
     public void markOffsetsLost(Instant repairTime) {
-        lostOffsetsMarker = Optional.of(SourceNames.formatLostOffsetsMarker(repairTime));
+        addSource(SourceNames.formatLostOffsetsMarker(repairTime));
+    }
+
+    /** Adds a source with offset 0. */
+    public void addSource(String name) {
+        addedSourceNames.add(name);
     }
 
     /** Returns the sources that {@link #encodeCheckpoint} omits, because their last records may be lost. */
@@ -195,12 +200,12 @@ public final class FingerprintEditor {
         if (counts.containsKey(uncertainSecond)) {
             edited.addUncertainSeconds(uncertainSecond);
         }
-        lostOffsetsMarker.ifPresent(name -> {
-            Fingerprint marker = SourceNames.getFingerprint(name);
+        addedSourceNames.forEach(name -> {
+            Fingerprint source = SourceNames.getFingerprint(name);
             edited.addSourceOffsetsBuilder()
                     .setName(name)
-                    .setFingerprintHigh(marker.high())
-                    .setFingerprintLow(marker.low());
+                    .setFingerprintHigh(source.high())
+                    .setFingerprintLow(source.low());
         });
         chunks.addFirst(edited.build().toByteString());
         return chunks;

@@ -4,10 +4,8 @@ import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.Token;
-import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
-import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.storage.ControlRecords;
@@ -69,13 +67,7 @@ public final class SourceRequests {
                 .filter(source -> SourceNames.isPlaceholder(source.getName())
                         || SourceNames.isHold(source.getName())
                         || SourceNames.isLostOffsetsMarker(source.getName())
-                        || computeRoutingHash(source).selectPartition(partitionCount) == partition)
+                        || RoutingHash.computeForSource(source.getName()).selectPartition(partitionCount) == partition)
                 .toList();
-    }
-
-    private static RoutingHash computeRoutingHash(Source source) {
-        return RoutingHash.compute(SendEventsRequest.newBuilder()
-                .setSource(SourceRange.newBuilder().setName(source.getName()))
-                .build());
     }
 }

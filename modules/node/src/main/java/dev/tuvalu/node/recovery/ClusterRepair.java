@@ -61,6 +61,7 @@ final class ClusterRepair {
             partitions.add(new PartitionRepair(
                     context,
                     partition,
+                    partitionCount,
                     eventStartOffsets.get(partition),
                     highestWatermark,
                     hasUnknownWatermarks,

@@ -15,6 +15,7 @@ import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.CheckpointWriter;
 import dev.tuvalu.log.Log;
+import dev.tuvalu.storage.bookkeeper.LedgerSalvage.EntryConsumer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,6 +113,44 @@ final class FingerprintRepair {
         return findings;
     }
 
+    /** See {@link #replaceCheckpoint} for the parameters. */
+    SourceGaps findSourceGaps(RangeSet<Long> lostOffsets, long trainedOffset, long untrainedOffset) throws Exception {
+        var gaps = new SourceGaps();
+        if (trainedOffset >= startOffset && !lostOffsets.intersects(Range.atLeast(trainedOffset))) {
+            return gaps;
+        }
+        Optional<IngestCopy> copy = memory.filter(candidate -> candidate.getEndOffset() >= log.getStartOffset());
+        long firstOffset = Math.min(
+                log.getStartOffset(), copy.map(IngestCopy::getSummarizedOffset).orElse(Long.MAX_VALUE));
+        if (firstOffset > 0) {
+            gaps.addUnknownEntry(
+                    trainedOffset < Math.min(firstOffset, startOffset) ? Outcome.UNCERTAIN : Outcome.INTACT);
+        }
+        Optional<PartitionHeader> header =
+                readStoredChunks().stream().findFirst().map(FingerprintEditor::decodeHeader);
+        EntryConsumer addEntry = (offset, entry) -> {
+            header.filter(position -> getOffset(position) == offset).ifPresent(gaps::addHeader);
+            Outcome outcome = classifyEntry(offset, entry.isEmpty(), trainedOffset, untrainedOffset);
+            entry.map(EventEntryCodec::decodeEntry)
+                    .or(() -> copy.flatMap(node -> node.findBatches(offset)))
+                    .ifPresentOrElse(
+                            batches -> batches.forEach(batch -> gaps.addBatch(batch, outcome)),
+                            () -> gaps.addUnknownEntry(outcome));
+        };
+        for (long offset = firstOffset; offset < log.getStartOffset(); offset++) {
+            addEntry.acceptEntry(offset, Optional.empty());
+        }
+        log.readEntries(log.getStartOffset(), log.getEndOffset(), addEntry);
+        return gaps;
+    }
+
+    private static Outcome classifyEntry(long offset, boolean isMissing, long trainedOffset, long untrainedOffset) {
+        if (offset < trainedOffset || !isMissing) {
+            return Outcome.INTACT;
+        }
+        return offset < untrainedOffset ? Outcome.UNCERTAIN : Outcome.UNTRAINED;
+    }
+
     private static Finding describeRemoval(PartitionHeader.SourceOffset source) {
         return new Finding(
                 "POSSIBLY LOST: records of source \"%s\" below offset %d, so that source is removed."
@@ -141,7 +180,8 @@ final class FingerprintRepair {
      * Requires that the log is locked, and still lacks the entries at {@code lostOffsets}. Every shard keeps the effect of the
      * entries below {@code trainedOffset}, and none has any effect of those from {@code untrainedOffset} on.
      */
-    void replaceCheckpoint(RangeSet<Long> lostOffsets, long trainedOffset, long untrainedOffset) throws Exception {
+    void replaceCheckpoint(RangeSet<Long> lostOffsets, long trainedOffset, long untrainedOffset, int partitionCount)
+            throws Exception {
         if (isCheckpointLost) {
             context.runOnLoop(() -> store.resetCheckpoint(log.getStartOffset()));
         } else if (lostOffsets.isEmpty()
@@ -175,6 +215,9 @@ final class FingerprintRepair {
             editor.markOffsetsLost(
                     Instant.ofEpochMilli(context.node().controlLoop().getUnixMillis()));
         }
+        findSourceGaps(lostOffsets, trainedOffset, untrainedOffset)
+                .listNewReplayGaps(position)
+                .forEach(gap -> editor.addSource(gap.formatName(partitionCount)));
         long offset = getOffset(position);
         CheckpointWriter writer = context.runOnLoop(store::begin);
         for (ByteString chunk : editor.encodeCheckpoint(position)) {
@@ -256,9 +299,7 @@ final class FingerprintRepair {
         Consumer<StoredBatch> addIntactBatch = batch -> editor.addBatch(batch, Outcome.INTACT);
         readBatches(0, summarizedOffset, addIntactBatch);
         for (long offset = summarizedOffset; offset < memoryEndOffset; offset++) {
-            Outcome outcome = offset < trainedOffset || !missing.contains(offset)
-                    ? Outcome.INTACT
-                    : offset < untrainedOffset ? Outcome.UNCERTAIN : Outcome.UNTRAINED;
+            Outcome outcome = classifyEntry(offset, missing.contains(offset), trainedOffset, untrainedOffset);
             memory.orElseThrow().listBatches(offset).forEach(batch -> editor.addBatch(batch, outcome));
         }
         readBatches(memoryEndOffset, log.getEndOffset(), addIntactBatch);

@@ -45,6 +45,12 @@ record IngestCopy(RecoveryContext context, Member node, int partition, ReadState
         return EventEntryCodec.decodeEntry(firstResponse.getEntries(index).getEntry());
     }
 
+    Optional<List<StoredBatch>> findBatches(long offset) {
+        return offset >= getSummarizedOffset() && offset < getEndOffset()
+                ? Optional.of(listBatches(offset))
+                : Optional.empty();
+    }
+
     /** Requires that the log is locked and its writer is fenced. */
     FingerprintEditor fetchFingerprints() throws Exception {
         var editor = new FingerprintEditor(getHeader());

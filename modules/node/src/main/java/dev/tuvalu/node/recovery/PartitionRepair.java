@@ -31,7 +31,7 @@ final class PartitionRepair {
     private final LogEditor editor;
     private final FingerprintRepair fingerprints;
     private final LogScan log;
-    private final long startOffset;
+    private final int partitionCount;
     /** No shard has any effect of the entries from this offset on. */
     private final long trainedEndOffset;
     /** The offset below which entries are known to have existed. */
@@ -44,6 +44,7 @@ final class PartitionRepair {
     PartitionRepair(
             RecoveryContext context,
             int partition,
+            int partitionCount,
             long startOffset,
             LogPosition highestWatermark,
             boolean hasUnknownWatermarks,
@@ -51,7 +52,7 @@ final class PartitionRepair {
             CopyHolders ingestNodes)
             throws Exception {
         this.context = context;
-        this.startOffset = startOffset;
+        this.partitionCount = partitionCount;
         editor = context.openLog(StoredNames.getEventLogName(partition));
         Optional<IngestCopy> copy = IngestCopy.findNewestCopy(context, ingestNodes, partition);
         CheckpointStore store = context.openCheckpoints(StoredNames.getFingerprintCheckpointName(partition));
@@ -91,9 +92,9 @@ final class PartitionRepair {
                     Loss.EVENTS,
                     Loss.ROW_OPERATIONS));
         }
-        if (!untrained.isEmpty() || trainedOffset < startOffset) {
-            findings.addAll(findSourceGaps(untrained, trainedOffset < startOffset));
-        }
+        findings.addAll(fingerprints
+                .findSourceGaps(listLostOffsets(), trainedOffset, trainedEndOffset)
+                .listFindings());
         if (!log.isEndCertain()) {
             findings.add(new Finding(
                     ("POSSIBLY LOST: events from offset %d on, if any were acknowledged by the missing disks alone,"
@@ -117,7 +118,7 @@ final class PartitionRepair {
     void replacePartition(long retainedOffset, long trainedOffset) throws Exception {
         RangeSet<Long> lostOffsets = listLostOffsets();
         Map<Long, ByteString> removals = fingerprints.createRemovals(lostOffsets, trainedOffset, trainedEndOffset);
-        fingerprints.replaceCheckpoint(lostOffsets, trainedOffset, trainedEndOffset);
+        fingerprints.replaceCheckpoint(lostOffsets, trainedOffset, trainedEndOffset, partitionCount);
         long firstOffset = lostOffsets.isEmpty()
                 ? retainedOffset
                 : Math.min(retainedOffset, lostOffsets.span().lowerEndpoint());
@@ -142,21 +143,6 @@ final class PartitionRepair {
         context.runOnLoop(() -> replacement.appendEntries(pendingEntries));
         context.runOnLoop(() -> replacement.commitLedger(
                 log.getStartOffset(), keptSpans.stream().map(LedgerSpan::ledger).toList()));
-    }
-
-    private List<Finding> findSourceGaps(RangeSet<Long> untrainedOffsets, boolean lacksTruncatedEntries)
-            throws Exception {
-        var gaps = new SourceGaps();
-        if (lacksTruncatedEntries) {
-            gaps.addLostEntry();
-        }
-        log.readEntries(log.getStartOffset(), log.getEndOffset(), (offset, entry) -> {
-            if (untrainedOffsets.contains(offset)) {
-                gaps.addLostEntry();
-            }
-            entry.ifPresent(bytes -> EventEntryCodec.decodeEntry(bytes).forEach(gaps::addBatch));
-        });
-        return gaps.getFindings();
     }
 
     private RangeSet<Long> listLostOffsets() {

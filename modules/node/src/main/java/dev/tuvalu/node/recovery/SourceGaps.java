@@ -1,47 +1,149 @@
 package dev.tuvalu.node.recovery;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import dev.tuvalu.api.ReplayGap;
+import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.ingest.deduplication.FingerprintEditor.Outcome;
+import dev.tuvalu.ingest.proto.PartitionHeader;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
- * Finds the records that lost entries of an event log may have held, and that no consumer reads again, because a later
- * batch of their source survives. It receives the entries in the log's order.
+ * Finds the records that lost entries of an event log may have held, and to which their source does not return, because a later
+ * batch of it survives. It receives the entries in the log's order.
  */
 final class SourceGaps {
-    /** A source's last batch, and the number of lost entries before it. */
-    private record Progress(long endOffset, long lostEntryCount) {}
+    /** Of the entries so far whose batches are unknown: those that some shard lacks, and those that some shard may have trained. */
+    private record UnknownCounts(long lostCount, long trainedCount) {}
 
-    private final Map<ByteString, Progress> progressByName = new HashMap<>();
-    private final List<Finding> findings = new ArrayList<>();
-    private long lostEntryCount;
+    private static final class Progress {
+        private final RangeMap<Long, Outcome> gaps = TreeRangeMap.create();
+        /** The losses after the last intact batch. */
+        private final RangeMap<Long, Outcome> pendingGaps = TreeRangeMap.create();
 
-    void addLostEntry() {
-        lostEntryCount++;
-    }
+        private long endOffset;
+        private UnknownCounts countsAtEnd;
 
-    void addBatch(StoredBatch batch) {
-        ByteString name = batch.getSource().getNameBytes();
-        Progress previous = progressByName.getOrDefault(name, new Progress(0, 0));
-        progressByName.put(name, new Progress(batch.getSource().getEndOffset(), lostEntryCount));
-        if (!name.isEmpty()
-                && previous.lostEntryCount() < lostEntryCount
-                && previous.endOffset() < batch.getSource().getStartOffset()) {
-            findings.add(new Finding(
-                    "POSSIBLY LOST: records of source \"%s\" from %s to offset %d."
-                            .formatted(
-                                    TextFormat.escapeBytes(name),
-                                    previous.endOffset() == 0 ? "an unknown offset" : "offset " + previous.endOffset(),
-                                    batch.getSource().getStartOffset() - 1),
-                    Loss.EVENTS));
+        Progress(UnknownCounts countsAtEnd) {
+            this.countsAtEnd = countsAtEnd;
+        }
+
+        void confirmGaps() {
+            pendingGaps.asMapOfRanges().forEach(gaps::putCoalescing);
+            pendingGaps.clear();
         }
     }
 
-    List<Finding> getFindings() {
-        return List.copyOf(findings);
+    private final Map<String, Progress> progressByName = new LinkedHashMap<>();
+    private UnknownCounts counts = new UnknownCounts(0, 0);
+    /** At this point, every source without a {@link Progress} had offset 0. */
+    private UnknownCounts initialCounts = counts;
+
+    private boolean hasLoss;
+
+    void addUnknownEntry(Outcome outcome) {
+        hasLoss |= outcome != Outcome.INTACT;
+        counts = new UnknownCounts(
+                counts.lostCount() + (outcome == Outcome.INTACT ? 0 : 1),
+                counts.trainedCount() + (outcome == Outcome.UNTRAINED ? 0 : 1));
+    }
+
+    /** {@code header} has the offsets before the next entry. After a loss, they would conceal it. */
+    void addHeader(PartitionHeader header) {
+        if (!hasLoss) {
+            progressByName.clear();
+            initialCounts = counts;
+            header.getSourceOffsetsList().forEach(source -> setOffset(source.getName(), source.getOffset()));
+        }
+    }
+
+    void addBatch(StoredBatch batch, Outcome outcome) {
+        hasLoss |= outcome != Outcome.INTACT;
+        batch.getSourceUpdate().getSourcesList().forEach(source -> setOffset(source.getName(), source.getOffset()));
+        batch.getSourceUpdate().getRemovedNamesList().forEach(name -> setOffset(name, 0));
+        SourceRange range = batch.getSource();
+        if (range.getName().isEmpty()) {
+            return;
+        }
+        Progress progress = getProgress(range.getName());
+        if (progress.countsAtEnd.lostCount() < counts.lostCount() && progress.endOffset < range.getStartOffset()) {
+            progress.pendingGaps.put(
+                    Range.closedOpen(progress.endOffset, range.getStartOffset()),
+                    progress.countsAtEnd.trainedCount() < counts.trainedCount()
+                            ? Outcome.UNCERTAIN
+                            : Outcome.UNTRAINED);
+        }
+        if (outcome == Outcome.INTACT) {
+            progress.confirmGaps();
+        } else {
+            progress.pendingGaps.put(Range.closedOpen(range.getStartOffset(), range.getEndOffset()), outcome);
+        }
+        progress.endOffset = range.getEndOffset();
+        progress.countsAtEnd = counts;
+    }
+
+    List<Finding> listFindings() {
+        List<Finding> findings = new ArrayList<>();
+        progressByName.forEach((name, progress) -> progress.gaps
+                .asMapOfRanges()
+                .forEach((offsets, outcome) -> findings.add(describeGap(name, offsets, outcome))));
+        return findings;
+    }
+
+    /** Omits the offsets for which {@code position} has a gap already, because an earlier or interrupted repair has found them. */
+    List<ReplayGap> listNewReplayGaps(PartitionHeader position) {
+        List<ReplayGap> storedGaps = position.getSourceOffsetsList().stream()
+                .map(source -> ReplayGap.parseName(source.getName()))
+                .flatMap(Optional::stream)
+                .toList();
+        List<ReplayGap> newGaps = new ArrayList<>();
+        progressByName.forEach((name, progress) -> {
+            if (name.startsWith(ReplayGap.SOURCE_PREFIX)) {
+                RangeMap<Long, Outcome> gaps = TreeRangeMap.create();
+                gaps.putAll(progress.gaps);
+                storedGaps.stream()
+                        .filter(gap -> gap.parentName().equals(name) && gap.startOffset() < gap.endOffset())
+                        .forEach(gap -> gaps.remove(Range.closedOpen(gap.startOffset(), gap.endOffset())));
+                gaps.asMapOfRanges()
+                        .forEach((offsets, outcome) -> newGaps.add(new ReplayGap(
+                                name, offsets.lowerEndpoint(), offsets.upperEndpoint(), outcome == Outcome.UNCERTAIN)));
+            }
+        });
+        return newGaps;
+    }
+
+    /** The records from {@code offset} on are read again. */
+    private void setOffset(String name, long offset) {
+        Progress progress = getProgress(name);
+        progress.confirmGaps();
+        progress.gaps.remove(Range.atLeast(offset));
+        progress.endOffset = offset;
+        progress.countsAtEnd = counts;
+    }
+
+    private Progress getProgress(String name) {
+        return progressByName.computeIfAbsent(name, _ -> new Progress(initialCounts));
+    }
+
+    private static Finding describeGap(String name, Range<Long> offsets, Outcome outcome) {
+        boolean isReplayed = name.startsWith(ReplayGap.SOURCE_PREFIX) && outcome == Outcome.UNTRAINED;
+        return new Finding(
+                "POSSIBLY LOST: records of source \"%s\" from %s to offset %d.%s"
+                        .formatted(
+                                TextFormat.escapeBytes(ByteString.copyFromUtf8(name)),
+                                offsets.lowerEndpoint() == 0 && outcome == Outcome.UNCERTAIN
+                                        ? "an unknown offset"
+                                        : "offset " + offsets.lowerEndpoint(),
+                                offsets.upperEndpoint() - 1,
+                                isReplayed ? " A repetition of that replay trains them." : ""),
+                Loss.EVENTS);
     }
 }
