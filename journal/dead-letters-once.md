@@ -2,7 +2,7 @@
 
 **Problem.** A `consume` of the dead-letter topic trained every copy, and kills, rebalances and retried writes leave several. An expected-failure test showed it.
 The consumer also stored *exclusions* before it wrote a dead letter, so that no successor trained the original. Those needed a fence in the leader, a merge in the consumer,
-and a limit of 262,144 at which [all sources could wait forever](consume-at-the-limit-of-exclusions.md).
+and a limit of 262,144 at which [all sources could wait forever](bugs/consume-at-the-limit-of-exclusions.md).
 
 **Options.** They were compared by reasoning; only the last was built.
 

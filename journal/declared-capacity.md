@@ -6,7 +6,7 @@ node replaces which. And it used the disks whenever any trainer had one. Each ha
 ## Small segments
 
 A compact segment wastes less than one page. The capacity leaves each segment four standard deviations of spare rows, which covers a page of 128 rows only
-from about 1,000 rows on. Below 512, a full segment [evicted its own rows](eviction-after-an-ordered-import.md), or outgrew the memory.
+from about 1,000 rows on. Below 512, a full segment [evicted its own rows](bugs/eviction-after-an-ordered-import.md), or outgrew the memory.
 
 | Option | Result |
 |---|---|
@@ -27,26 +27,26 @@ through indexes that had not shrunk yet. That slack, at most 4% of a table, lies
 ## Oversized restores
 
 An owner receives one segment after another and counts idle time from a row's arrival, so it cannot find the snapshot's most recent rows. The command now selects
-them. An [earlier attempt](oversized-restore-skewed-segments.md) estimated the cutoff from a sample. `RankCutoffSearch` narrows a histogram of 1,024 buckets per shard instead, and breaks
+them. An [earlier attempt](bugs/oversized-restore-skewed-segments.md) estimated the cutoff from a sample. `RankCutoffSearch` narrows a histogram of 1,024 buckets per shard instead, and breaks
 ties by hash, so the rows of one step spread over all segments. The price is further reads of the snapshot. The rows beyond the capacity are no longer sent, and an empty cluster
 needs no second sweep. `exceeds_capacity` is deleted.
 
 ## Disks that overflowed
 
-Two [earlier attempts](oversized-restore-with-disks.md) each fixed one of these causes:
+Two [earlier attempts](bugs/oversized-restore-with-disks.md) each fixed one of these causes:
 
 - The capacity counts on three quarters of the memory being filled, but each segment could use only its own part. An operation now fills any free memory once the disks have their planned
   rows (`TierSelector`), and a demotion leaves the shard three quarters full.
 - A file kept up to 256 removed rows, which is a large part of a small file. An eviction now rewrites it as soon as that frees a page and a 32nd of it.
 
-With [few files](few-files-fill-the-disk.md), the failed writes were waits for a replaced file's deletion. The catalog now knows those files, and only a write that would not fit without them is an error.
+With [few files](bugs/few-files-fill-the-disk.md), the failed writes were waits for a replaced file's deletion. The catalog now knows those files, and only a write that would not fit without them is an error.
 
 ## Members
 
 A node counts from its first heartbeat until a drain or a removal. A limit falls only to what all members hold, and rises only to what the running, undrained ones hold. So
 a replacement changes nothing, although the controller no longer pairs names.
 
-A replacement and a [scale-out followed by drains and restarts](replaced-trainer-raised-the-capacity.md) send the controller the same messages. My first version let every finished drain leave
+A replacement and a [scale-out followed by drains and restarts](bugs/replaced-trainer-raised-the-capacity.md) send the controller the same messages. My first version let every finished drain leave
 at once, and an existing test then evicted rows during the drain of one of three trainers. The model's size separates the cases that matter:
 
 | When the drain finishes, the model | The node |
@@ -63,7 +63,7 @@ a replacement's start and the drain grows for 10 more minutes, which is 5M rows 
 | Option | Result |
 |---|---|
 | A key `table.storage`, which refuses the other nodes | Not built. The refused trainer would leave the same single trainer, mixed clusters would not start, and disks could not be added one node at a time. |
-| Use disks only if two machines of each role have one | Half built. For replicas it brings back the [evictions by one node without a disk](node-without-disk-caused-evictions.md). |
+| Use disks only if two machines of each role have one | Half built. For replicas it brings back the [evictions by one node without a disk](bugs/node-without-disk-caused-evictions.md). |
 | **That rule for trainers; a replica without a disk reads from the trainers as its last resort** | Chosen. Trainers already serve that call to each other. |
 
 A cluster whose trainers have one disk evicts at the capacity of its memory, which I prefer to rows that one failure makes untrainable. Rows that are already dormant stay.

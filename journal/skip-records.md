@@ -6,7 +6,7 @@ The owner changed a user's embedding so that the skipped category would rank las
 a history on its heap and bits of the optimizer state. Five known wrong answers followed, each the remainder of a fix. The
 heap map also made garbage collection 40% of a saturated trainer: at 1M events/s, trainers took 11.7 cores instead of 5.2.
 
-An earlier attempt with explicit state ([skips among trained clips](skips-among-trained-clips.md)) failed because one number was
+An earlier attempt with explicit state ([skips among trained clips](bugs/skips-among-trained-clips.md)) failed because one number was
 both the rank and the probability. Responses now have both, so the rule needs no compromise with the AUC.
 
 ## Where the record lives

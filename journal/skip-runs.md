@@ -1,6 +1,6 @@
 # Three skips of a category
 
-This is the design of release 0.2.0. [Views between skips](skips-among-views.md) and [few candidates](skips-among-few-candidates.md) have the later changes.
+This is the design of release 0.2.0. [Views between skips](bugs/skips-among-views.md) and [few candidates](bugs/skips-among-few-candidates.md) have the later changes.
 
 The demo sometimes left cooking first. With its traffic and a feed of six categories, three skips left the favorite first for
 40 to 50% of the users. A skip moves the user's embedding along the category's, so similar categories fall too, and a skip of a

@@ -2,7 +2,7 @@
 
 **Found by** the user tester, a model. A skip of another category between three skips of one category left only the gradients' effect, and the rank often stayed.
 
-**Cause.** A [run](skip-runs.md) was three successive skips. [Counters for more categories](skips-among-views.md) had failed: such runs end at about 6% of all synthetic
+**Cause.** A [run](../skip-runs.md) was three successive skips. [Counters for more categories](skips-among-views.md) had failed: such runs end at about 6% of all synthetic
 events, ten times as many, and each one changed the embedding for good.
 
 **Fix.** The owner keeps a `SkipHistory` of each recently active user on its heap: her latest six skips, and her embedding without the reaction. A run within seven skips
@@ -33,7 +33,7 @@ that omitted it would only hide its cost.
 More steps carry a user's whole row: about a tenth of the synthetic events start or end a change, against 0.7%.
 
 `TrainingBenchmark 1000000 3000000 2000000` fell from 564,000 to 291,000 events per CPU second (ranges of three runs: 504,000-594,000 and 289,000-305,000).
-On real processes, the trainers needed [6.1 cores instead of 3.9](../docs/performance.md) for the same load.
+On real processes, the trainers needed [6.1 cores instead of 3.9](../../docs/performance.md) for the same load.
 
 Further fixes concern [several objectives](skips-with-several-objectives.md), [the dense network](skips-and-the-dense-network.md) and [longer runs](skips-far-apart.md).
 
