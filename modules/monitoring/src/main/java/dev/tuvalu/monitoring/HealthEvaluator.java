@@ -204,6 +204,7 @@ final class HealthEvaluator {
             case TABLE_MEMORY_EXHAUSTED -> messages.put(HealthCause.TABLE_MEMORY_EXHAUSTED, detailWithNodes);
             case REPLICA_LAGGING -> messages.put(HealthCause.REPLICA_LAGGING, detailWithNodes);
             case TOKEN_FILE_INVALID -> messages.put(HealthCause.TOKEN_FILE_INVALID, detailWithNodes);
+            case ZONE_LOSS_UNSAFE -> messages.put(HealthCause.ZONE_LOSS_UNSAFE, detailWithNodes);
             case AGE_HIGH -> {
                 // A high age on only some replicas comes from their lag, which they report too.
                 List<String> readyReplicas = listReadyReplicas();

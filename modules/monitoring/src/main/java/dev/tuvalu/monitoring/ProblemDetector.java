@@ -11,6 +11,7 @@ import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Problem;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.storage.StorageFindings;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -191,6 +192,18 @@ public final class ProblemDetector {
                     Problem.Cause.LEDGERS_UNDER_REPLICATED,
                     "Ledgers that wait for a third copy, or for one on another machine or in another zone: "
                             + storage.getUnderReplicatedLedgerCount());
+        }
+        // The coordinators, whose status the verdict evaluates, may reach storage nodes that a writer does not.
+        List<String> zones = new StorageFindings(storage).listZonesAtRiskFromSlowNodes();
+        if (!zones.isEmpty()) {
+            List<String> slowNames = storage.getNodesList().stream()
+                    .filter(StorageStatus.Node::getSlow)
+                    .map(StorageStatus.Node::getName)
+                    .toList();
+            details.put(
+                    Problem.Cause.ZONE_LOSS_UNSAFE,
+                    "The cluster would not survive the loss of the zone %s: requests to %s fail or are late"
+                            .formatted(String.join(" or the zone ", zones), NameLists.joinNames(slowNames)));
         }
         List<String> lowDisks = storage.getNodesList().stream()
                 .filter(node -> node.hasFreeBytes() && node.getFreeBytes() < LOW_DISK_FACTOR * node.getMinFreeBytes())

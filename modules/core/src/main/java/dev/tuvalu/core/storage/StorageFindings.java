@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** Applies {@link LedgerPlacement} to a status, in which only the nodes' names, states, machines and zones and {@code exposed_zones} matter. */
+/** Applies {@link LedgerPlacement} to a status, in which only the nodes' names, states, machines, zones and slowness and {@code exposed_zones} matter. */
 public record StorageFindings(StorageStatus status) {
     /** Returns why no ledger can be created; empty if one can, or if no node is known yet. */
     public Optional<String> describeShortage() {
@@ -54,6 +54,20 @@ public record StorageFindings(StorageStatus status) {
         }
         return describeShortageWithout(node -> node.getZone().equals(zone))
                 .map(shortage -> "no ledger could be created without it: " + shortage);
+    }
+
+    /** Returns the zones without which no ledger could be created, only because the observer's requests to some other nodes fail or are late. */
+    public List<String> listZonesAtRiskFromSlowNodes() {
+        return status.getNodesList().stream()
+                .map(StorageStatus.Node::getZone)
+                .distinct()
+                .filter(zone -> requiresTwoZones()
+                        && describeShortageWithout(node -> node.getZone().equals(zone))
+                                .isEmpty()
+                        && describeShortageWithout(node -> node.getZone().equals(zone) || node.getSlow())
+                                .isPresent())
+                .sorted()
+                .toList();
     }
 
     public long countWritableMachines() {

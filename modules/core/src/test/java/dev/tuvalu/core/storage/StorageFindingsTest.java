@@ -56,6 +56,19 @@ class StorageFindingsTest {
         assertThat(getFindings().describeZoneRisk("a").orElseThrow()).endsWith("storage-6");
     }
 
+    @Test
+    void anUnreachableZoneMakesEachOtherOneARisk() {
+        addNodes("a", "writable", "m1", "m2");
+        addNodes("b", "writable", "m3", "m4");
+        addNodes("c", "writable", "m5", "m6");
+        status.getNodesBuilder(2).setSlow(true);
+        assertThat(getFindings().listZonesAtRiskFromSlowNodes()).isEmpty();
+
+        status.getNodesBuilder(3).setSlow(true);
+
+        assertThat(getFindings().listZonesAtRiskFromSlowNodes()).containsExactly("a", "c");
+    }
+
     private void addNodes(String zone, String state, String... machines) {
         for (String machine : machines) {
             String name = "storage-" + status.getNodesCount();
