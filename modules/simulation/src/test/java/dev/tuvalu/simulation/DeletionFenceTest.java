@@ -44,6 +44,11 @@ class DeletionFenceTest {
     void batchesDuringADeletionPrecedeItOrAreFenced() {
         for (long id = 0; id < 8; id++) {
             var responses = new ArrayList<CompletableFuture<TokenResponse>>();
+            // The announcement can otherwise overtake every batch.
+            for (int count = 0; count < 4; count++) {
+                responses.add(sendEvent(id, initialToken));
+                scenario.simulator.runFor(Duration.ofNanos(500_000));
+            }
             CompletableFuture<Token> deletion = scenario.traffic.deleteRows("clip", List.of(id));
             while (!deletion.isDone()) {
                 responses.add(sendEvent(id, initialToken));
