@@ -63,6 +63,7 @@ public final class DemotionStore {
 
     private final RecordMap[] segments;
     private final StampedLock[] locks;
+    private final RecordPrefetcher prefetcher;
     private final WordList oldRecords = new WordList();
     private final long[] record = new long[SkipHistory.MAX_DEMOTIONS];
     /** Receives the prefetching loads, which the compiler would otherwise remove. */
@@ -79,6 +80,7 @@ public final class DemotionStore {
         locks = new StampedLock[segmentCount];
         Arrays.setAll(segments, _ -> new RecordMap(allocator, MIN_WIDTH));
         Arrays.setAll(locks, _ -> new StampedLock());
+        prefetcher = new RecordPrefetcher(segments, MIN_WIDTH);
     }
 
     /** Safe on any thread. */
@@ -98,23 +100,17 @@ public final class DemotionStore {
     /** Writes those of a step's {@code records} whose keys are selected. */
     void applyRecords(long version, WordList records, LongPredicate isSelected) {
         long[] words = records.getWords();
-        long sink = 0;
-        for (int offset = 0; offset < records.getSize(); offset = records.findNextRecord(offset)) {
-            sink += selectSegment(words[offset]).prefetchKey(words[offset])
-                    + selectLock(words[offset]).tryOptimisticRead();
-        }
-        prefetchSink = sink;
         oldRecords.clear();
-        for (int offset = 0; offset < records.getSize(); offset = records.findNextRecord(offset)) {
+        for (int offset = 0, index = 0; offset < records.getSize(); offset = records.findNextRecord(offset), index++) {
+            int length = readStoredRecord(records, offset, index);
             if (isSelected.test(words[offset])) {
-                RecordMap segment = selectSegment(words[offset]);
-                oldRecords.addRecord(
-                        words[offset], record, segment.readRecord(segment.findSlot(words[offset]), record));
+                oldRecords.addRecord(words[offset], record, length);
             }
         }
         if (oldRecords.getSize() == 0) {
             return;
         }
+        prefetchLocks(records);
         addLink(new Link(version, Arrays.copyOf(oldRecords.getWords(), oldRecords.getSize())));
         for (int offset = 0; offset < records.getSize(); offset = records.findNextRecord(offset)) {
             long key = words[offset];
@@ -130,6 +126,17 @@ public final class DemotionStore {
         }
     }
 
+    /** Adds those of {@code records} that differ from the stored ones to {@code target}. */
+    void selectChangedRecords(WordList records, WordList target) {
+        long[] words = records.getWords();
+        for (int offset = 0, index = 0; offset < records.getSize(); offset = records.findNextRecord(offset), index++) {
+            int length = readStoredRecord(records, offset, index);
+            if (!Arrays.equals(record, 0, length, words, offset + RECORD_HEADER, records.findNextRecord(offset))) {
+                target.copyRecord(records, offset);
+            }
+        }
+    }
+
     /** Runs a {@code change} of one segment that no link describes, and fails the reads that overlap with it. */
     void replaceSegment(int number, Runnable change) {
         addLink(new Link(0, null));
@@ -139,6 +146,23 @@ public final class DemotionStore {
         } finally {
             locks[number].unlockWrite(stamp);
         }
+    }
+
+    /** Loads {@link #record} for the key of the record number {@code index}, which is at {@code offset}. Call it for all records in their order. */
+    private int readStoredRecord(WordList records, int offset, int index) {
+        if (index % RecordPrefetcher.BATCH_SIZE == 0) {
+            prefetcher.prefetchRecords(records, offset);
+        }
+        long key = records.getWords()[offset];
+        return selectSegment(key).readRecord(prefetcher.findSlot(key, index), record);
+    }
+
+    private void prefetchLocks(WordList records) {
+        long sink = 0;
+        for (int offset = 0; offset < records.getSize(); offset = records.findNextRecord(offset)) {
+            sink += selectLock(records.getWords()[offset]).tryOptimisticRead();
+        }
+        prefetchSink = sink;
     }
 
     private void addLink(Link link) {

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 
 /**
  * The records of one segment: an off-heap map from a 64-bit key to words that are not 0, with linear probing. One block has all
- * keys, and then each slot's words, which a 0 follows unless the record has the slot's whole width. A free slot has the key 0, so that key has a
+ * keys, and then each slot's words, which zeros follow to the end of their group of 16 or of the slot. A free slot has the key 0, so that key has a
  * further slot of its own, whose key field is 1 while it is used. One thread writes.
  */
 final class RecordMap {
@@ -19,6 +19,9 @@ final class RecordMap {
     private static final int MIN_DENSE_SIZE = 256;
 
     private static final int BLOCK_ALIGNMENT = 64;
+
+    /** Words are read and written in whole groups, because the processor cannot predict the end of a loop over a record's length. */
+    private static final int GROUP_WORDS = 16;
 
     /** The fields that a reader on another thread must have validated before it accesses their memory. */
     record Block(long address, int capacity, int width) {
@@ -46,9 +49,15 @@ final class RecordMap {
         }
 
         int readRecord(int slot, long[] target) {
+            if (slot == NO_SLOT) {
+                return 0;
+            }
+            long start = getWordAddress(slot, 0);
             int length = 0;
-            for (long word; slot != NO_SLOT && length < width && (word = getWord(slot, length)) != 0; ) {
-                target[length++] = word;
+            for (int index = 0; index != width && (index % GROUP_WORDS != 0 || index == length); index++) {
+                long word = NativeMemory.getLong(start + (long) index * Long.BYTES);
+                target[index] = word;
+                length += (int) ((word | -word) >>> 63);
             }
             return length;
         }
@@ -59,6 +68,11 @@ final class RecordMap {
 
         int getNextSlot(int slot) {
             return slot + 1 == capacity ? 0 : slot + 1;
+        }
+
+        /** Returns the number of probes from {@code start} to {@code end}. */
+        int computeDistance(int start, int end) {
+            return end - start + (capacity & ((end - start) >> 31));
         }
 
         long getKeyField(int slot) {
@@ -116,14 +130,9 @@ final class RecordMap {
         return size == 0 ? NO_SLOT : block.findSlot(key);
     }
 
-    /** Copies the record at {@code slot} and returns its length, which is 0 for {@link #NO_SLOT}. */
+    /** Copies the record at {@code slot} and returns its length, which is 0 for {@link #NO_SLOT}. {@code target} needs a slot's width. */
     int readRecord(int slot, long[] target) {
         return block.readRecord(slot, target);
-    }
-
-    /** Loads the first key field that {@link #findSlot} would read, so that the cache misses of several keys overlap. */
-    long prefetchKey(long key) {
-        return size == 0 ? 0 : block.getKeyField(block.getHomeSlot(key));
     }
 
     /** Returns the key's slot, or the one that it would get, or {@link #NO_SLOT} if the map is empty. */
@@ -144,7 +153,7 @@ final class RecordMap {
         return isRight ? predictedSlot : findSlot(key);
     }
 
-    /** Returns the address that {@link #prefetchKey} loads, or {@code fallback} if the map is empty. */
+    /** Returns the address of the first key field that a lookup reads, or {@code fallback} if the map is empty. */
     long locateKey(long key, long fallback) {
         return size == 0 ? fallback : block.address + (long) block.getHomeSlot(key) * Long.BYTES;
     }
@@ -189,11 +198,10 @@ final class RecordMap {
 
     private void writeWords(int slot, long[] words, int offset, int length) {
         long address = block.getWordAddress(slot, 0);
-        for (int index = 0; index != length; index++) {
-            NativeMemory.putLong(address + (long) index * Long.BYTES, words[offset + index]);
-        }
-        if (length < block.width) {
-            NativeMemory.putLong(address + (long) length * Long.BYTES, 0);
+        int end = Math.min(block.width, (length | (GROUP_WORDS - 1)) + 1);
+        for (int index = 0; index != end; index++) {
+            int recordMask = (index - length) >> 31;
+            NativeMemory.putLong(address + (long) index * Long.BYTES, words[offset + (index & recordMask)] & recordMask);
         }
     }
 
@@ -256,7 +264,7 @@ final class RecordMap {
         if (removedSlot != block.capacity) {
             for (int slot = block.getNextSlot(gap); block.getKeyField(slot) != 0; slot = block.getNextSlot(slot)) {
                 int homeSlot = block.getHomeSlot(block.getKeyField(slot));
-                if (Math.floorMod(slot - homeSlot, block.capacity) >= Math.floorMod(slot - gap, block.capacity)) {
+                if (block.computeDistance(homeSlot, slot) >= block.computeDistance(gap, slot)) {
                     copySlot(block, slot, gap);
                     gap = slot;
                 }

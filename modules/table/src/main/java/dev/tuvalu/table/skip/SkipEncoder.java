@@ -21,8 +21,11 @@ public final class SkipEncoder {
     private final BitSet growingSegments = new BitSet();
     private final WordList histories = new WordList();
     private final WordList demotions = new WordList();
+
+    /** The demotions of users who also had some before the step. Most of them are unchanged. */
+    private final WordList continuedDemotions = new WordList();
+
     private final long[] tags = new long[SkipHistory.MAX_DEMOTIONS];
-    private final long[] storedTags = new long[SkipHistory.MAX_DEMOTIONS];
 
     public SkipEncoder(SkipRule rule) {
         this.rule = rule;
@@ -33,12 +36,14 @@ public final class SkipEncoder {
         startStep();
         groups.groupSwipes(swipes);
         growingSegments.clear();
+        continuedDemotions.clear();
         for (int pair = 0; pair < swipes.getPairCount(); pair++) {
-            store.prefetchBlock(swipes, pair);
+            store.prefetchHistories(swipes, pair);
             if (groups.isFirstPair(pair)) {
                 encodeUser(store, swipes, pair, ownerTime);
             }
         }
+        store.getDemotions().selectChangedRecords(continuedDemotions, demotions);
         retention.selectUsers(store, groups, growingSegments, userHash -> removeUser(store, userHash));
         SkipChanges.Builder changes = finishStep();
         if (swipes.getPairCount() > 0) {
@@ -102,8 +107,9 @@ public final class SkipEncoder {
         }
         int count = canHaveDemotions ? history.computeDemotions(rule, tags) : 0;
         swipes.setHasDemotions(lastPair, count > 0);
-        int storedCount = history.hadDemotions() ? readDemotions(store, userHash) : 0;
-        if (!Arrays.equals(tags, 0, count, storedTags, 0, storedCount)) {
+        if (history.hadDemotions() && count > 0) {
+            continuedDemotions.addRecord(userHash, tags, count);
+        } else if (history.hadDemotions() || count > 0) {
             demotions.addRecord(userHash, tags, count);
         }
     }
@@ -111,15 +117,10 @@ public final class SkipEncoder {
     private void removeUser(SkipStore store, long userHash) {
         if (store.selectHistories(userHash).findSlot(userHash) != RecordMap.NO_SLOT) {
             histories.addRecord(userHash, tags, 0);
-            if (readDemotions(store, userHash) > 0) {
+            if (store.getDemotions().selectSegment(userHash).findSlot(userHash) != RecordMap.NO_SLOT) {
                 demotions.addRecord(userHash, tags, 0);
             }
         }
-    }
-
-    private int readDemotions(SkipStore store, long userHash) {
-        RecordMap segment = store.getDemotions().selectSegment(userHash);
-        return segment.readRecord(segment.findSlot(userHash), storedTags);
     }
 
     /** Returns the keys of the replaced range, up to one more than a step can remove. */

@@ -30,6 +30,7 @@ final class SkipHistory {
 
     private static final int HEADER = 0;
     private static final int FIRST_ENTRY = 1;
+    private static final int NOT_PREPENDED = -1;
     private static final long HAS_TIME = 1L << 32;
     private static final long HAS_DEMOTIONS = 1L << 33;
     private static final int CLOCK_SHIFT = 34;
@@ -116,6 +117,10 @@ final class SkipHistory {
         } else {
             nextGap = lead > 0 ? MAX_GAP : -lead;
             words[HEADER] = (words[HEADER] & HAS_DEMOTIONS) | HAS_TIME | Integer.toUnsignedLong((int) time);
+            int skipCount = count == 1 ? tryPrependEntry(swipes.getEntry(pair), nextGap, rule) : NOT_PREPENDED;
+            if (skipCount != NOT_PREPENDED) {
+                return skipCount >= SkipRule.REQUIRED_SKIP_COUNT;
+            }
         }
         words[start] = SwipeEntry.setGap(words[start], nextGap);
         System.arraycopy(words, start, words, start + count, length - start);
@@ -123,12 +128,8 @@ final class SkipHistory {
         for (int index = 0; index != count; index++) {
             words[start + index] = SwipeEntry.setGap(swipes.getEntry(pair + index), index == 0 ? gap : 0);
         }
-        if (start != FIRST_ENTRY || !tryRemoveDisplacedEntry(rule)) {
-            removeUnusedEntries(rule);
-            return true;
-        }
-        return SwipeEntry.isSkip(words[start])
-                && countSkips(start, SwipeEntry.getTag(words[start])) >= SkipRule.REQUIRED_SKIP_COUNT;
+        removeUnusedEntries(rule);
+        return true;
     }
 
     /** Writes the tags of the demoted categories, the most recently skipped one first, and returns their number. */
@@ -208,26 +209,44 @@ final class SkipHistory {
         return rule.duration();
     }
 
-    /** A faster {@link #removeUnusedEntries} for the usual history: each swipe has one entry, and only skips follow the recent swipes and the next one. */
-    private boolean tryRemoveDisplacedEntry(SkipRule rule) {
-        int displaced = FIRST_ENTRY + rule.duration();
+    /**
+     * Adds the latest swipe to the usual history: each swipe has one entry, and only skips follow the recent swipes. No branch depends on the
+     * history's length or on the kinds of its swipes, which the processor cannot predict.
+     *
+     * @return for a skip, an upper bound of its category's skips; 0 for another swipe; {@link #NOT_PREPENDED} for another history
+     */
+    private int tryPrependEntry(long entry, long nextGap, SkipRule rule) {
+        int lastRecent = rule.duration();
+        int maxLength = rule.duration() + rule.window();
+        long tag = SwipeEntry.getTag(entry);
+        long cancelledTag = tag & SwipeEntry.maskApproval(entry);
         long allEntries = 0;
         long olderEntries = 0;
-        for (int index = FIRST_ENTRY; index != length; index++) {
-            allEntries |= words[index];
-            olderEntries |= words[index] & ((displaced - index) >> 31);
+        int skipCount = 1;
+        for (int index = FIRST_ENTRY; index != maxLength; index++) {
+            long earlier = words[index] & ((index - length) >> 31);
+            int matchCount = SwipeEntry.countSkipOf(earlier, tag);
+            words[index] = earlier ^ (cancelledTag & -matchCount);
+            skipCount += matchCount;
+            allEntries |= earlier;
+            olderEntries |= earlier & ((lastRecent - index) >> 31);
         }
-        if (SwipeEntry.isContinuation(allEntries) || !SwipeEntry.hasOnlySkips(olderEntries)) {
-            return false;
+        if (length > maxLength || SwipeEntry.isContinuation(allEntries) || SwipeEntry.countNonSkip(olderEntries) != 0) {
+            return NOT_PREPENDED;
         }
-        if (displaced < length && !SwipeEntry.isSkip(words[displaced])) {
-            long next = words[displaced + 1];
-            words[displaced + 1] =
-                    SwipeEntry.setGap(next, SwipeEntry.getGap(next) + SwipeEntry.getGap(words[displaced]));
-            System.arraycopy(words, displaced + 1, words, displaced, --length - displaced);
+        words[FIRST_ENTRY] = SwipeEntry.setGap(words[FIRST_ENTRY], nextGap);
+        // The last recent swipe stays only if it is a skip. Otherwise the next entry gets its gap, and keeps its index.
+        int removedCount = SwipeEntry.countNonSkip(words[lastRecent]);
+        long next = words[lastRecent + 1];
+        words[lastRecent + 1] =
+                SwipeEntry.setGap(next, SwipeEntry.getGap(next) + removedCount * SwipeEntry.getGap(words[lastRecent]));
+        int shiftEnd = maxLength - removedCount * (rule.window() - 1);
+        for (int index = maxLength - 1; index != FIRST_ENTRY; index--) {
+            words[index] = words[index + ((index - shiftEnd) >> 31)];
         }
-        length = Math.min(length, displaced + rule.window() - 1);
-        return true;
+        words[FIRST_ENTRY] = SwipeEntry.setGap(entry, 0);
+        length = Math.min(length + 1 - removedCount, maxLength);
+        return skipCount * (1 - SwipeEntry.countNonSkip(entry));
     }
 
     private void removeUnusedEntries(SkipRule rule) {

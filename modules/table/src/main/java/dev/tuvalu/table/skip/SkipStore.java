@@ -17,15 +17,6 @@ import java.util.stream.Collectors;
 
 /** The skip records of one table, by segment. All methods belong to the table's writer thread, except {@link #getDemotions}. */
 public final class SkipStore {
-    /** The swipes whose cache misses overlap. */
-    private static final int BLOCK_SIZE = 64;
-
-    private static final int CACHE_LINE_BYTES = 64;
-
-    /** Readable memory that is prefetched for an empty map. */
-    private static final long PLACEHOLDER =
-            Arena.global().allocate(2 * CACHE_LINE_BYTES, CACHE_LINE_BYTES).address();
-
     private final boolean hasHistories;
     private final TableMemory memory;
     private final TableAllocator allocator;
@@ -34,13 +25,8 @@ public final class SkipStore {
     private final SkipHistory history = new SkipHistory();
     private final WordList historyRecords = new WordList();
     private final WordList demotionRecords = new WordList();
-    private final long[] addresses = new long[BLOCK_SIZE];
-    private final int[] predictedSlots = new int[BLOCK_SIZE];
+    private final RecordPrefetcher prefetcher;
     private final SwipeList swipes = new SwipeList();
-
-    /** Receives the prefetching loads, which the compiler would otherwise remove. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
 
     /** Only a trainer's table {@code hasHistories}. */
     public SkipStore(int segmentCount, boolean hasHistories, TableMemory memory) {
@@ -49,6 +35,7 @@ public final class SkipStore {
         allocator = new TableAllocator(memory, TableMemory.BlockKind.SKIP_RECORD);
         histories = new RecordMap[segmentCount];
         Arrays.setAll(histories, _ -> new RecordMap(allocator, SkipHistory.DEFAULT_LENGTH));
+        prefetcher = new RecordPrefetcher(histories, SkipHistory.DEFAULT_LENGTH);
         demotions = new DemotionStore(segmentCount, allocator);
     }
 
@@ -148,38 +135,18 @@ public final class SkipStore {
         return histories[(int) hashOrNumber & (histories.length - 1)];
     }
 
-    /** Loads the history of the user of {@code pair} into {@code target}, and returns its slot. The pair's block has been prefetched. */
+    /** Loads the history of the user of {@code pair} into {@code target}, and returns its slot. */
     int loadHistory(SwipeList list, int pair, SkipHistory target) {
-        RecordMap segment = selectHistories(list.getKey(pair));
-        int slot = segment.findSlot(list.getKey(pair), predictedSlots[pair % BLOCK_SIZE]);
-        target.loadRecord(segment, slot);
+        int slot = prefetcher.findSlot(list.getKey(pair), pair);
+        target.loadRecord(selectHistories(list.getKey(pair)), slot);
         return slot;
     }
 
-    /** Prefetches the histories of a block of pairs if it starts at {@code start}. A time is treated as a key, which is harmless. */
-    void prefetchBlock(SwipeList list, int start) {
-        if (start % BLOCK_SIZE != 0) {
-            return;
+    /** Prefetches the histories of a batch of pairs if one starts at {@code pair}. */
+    void prefetchHistories(SwipeList list, int pair) {
+        if (pair % RecordPrefetcher.BATCH_SIZE == 0) {
+            prefetcher.prefetchSwipes(list, pair);
         }
-        int count = Math.min(list.getPairCount() - start, BLOCK_SIZE);
-        for (int index = 0; index < count; index++) {
-            long key = list.getKey(start + index);
-            addresses[index] = selectHistories(key).locateKey(key, PLACEHOLDER);
-        }
-        // The processor overlaps the cache misses only of a short loop without unpredictable branches.
-        long sink = 0;
-        for (int index = 0; index < count; index++) {
-            sink += NativeMemory.getLong(addresses[index]);
-        }
-        for (int index = 0; index < count; index++) {
-            long key = list.getKey(start + index);
-            predictedSlots[index] = selectHistories(key).predictSlot(key);
-            addresses[index] = selectHistories(key).locateWords(predictedSlots[index], PLACEHOLDER);
-        }
-        for (int index = 0; index < count; index++) {
-            sink += NativeMemory.getLong(addresses[index]) + NativeMemory.getLong(addresses[index] + CACHE_LINE_BYTES);
-        }
-        prefetchSink = sink;
     }
 
     private void decodeRecords(SkipChanges changes) {
@@ -193,7 +160,7 @@ public final class SkipStore {
         swipes.addEncoded(changes.getSwipes().asReadOnlyByteBuffer());
         long time = 0;
         for (int pair = 0; pair < swipes.getPairCount(); pair++) {
-            prefetchBlock(swipes, pair);
+            prefetchHistories(swipes, pair);
             long key = swipes.getKey(pair);
             if (swipes.isTime(pair)) {
                 time = key;

@@ -66,17 +66,22 @@ public final class SwipeEntry {
         return (entry & KIND_MASK) == APPROVAL;
     }
 
+    /** Returns all bits for an approval, and otherwise 0. */
+    static long maskApproval(long entry) {
+        return (((entry & KIND_MASK) ^ APPROVAL) - 1) >> 63;
+    }
+
+    /** Returns 1 for an approval or another swipe, and 0 for a skip or the word 0. */
+    static int countNonSkip(long entry) {
+        return (int) (entry >>> (TAG_BITS + 1)) & 1;
+    }
+
     static boolean isApprovalOf(long entry, long tag) {
         return (entry & (KIND_MASK | TAG_MASK)) == (APPROVAL | tag);
     }
 
     static boolean isContinuation(long entry) {
         return (entry & CONTINUATION) != 0;
-    }
-
-    /** Returns whether no entry among those whose bitwise OR is {@code entries} is an approval or another swipe. */
-    static boolean hasOnlySkips(long entries) {
-        return (entries & APPROVAL) == 0;
     }
 
     static long getGap(long entry) {

@@ -43,6 +43,14 @@ final class WordList {
         size += length;
     }
 
+    /** Adds the record at {@code offset} of {@code source}. */
+    void copyRecord(WordList source, int offset) {
+        int count = source.findNextRecord(offset) - offset;
+        reserveWords(count);
+        System.arraycopy(source.words, offset, words, size, count);
+        size += count;
+    }
+
     /** Returns the offset of the record after the one at {@code offset}. */
     int findNextRecord(int offset) {
         return offset + RECORD_HEADER + (int) words[offset + 1];

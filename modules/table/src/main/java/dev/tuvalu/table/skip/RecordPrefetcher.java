@@ -1,0 +1,91 @@
+package dev.tuvalu.table.skip;
+
+import dev.tuvalu.table.memory.NativeMemory;
+import java.lang.foreign.Arena;
+
+/**
+ * Finds the slots of a batch of keys, and loads their records into the cache. The processor overlaps the cache misses only of a short loop
+ * without unpredictable branches, so each level of a lookup has its own loop.
+ */
+final class RecordPrefetcher {
+    static final int BATCH_SIZE = 64;
+
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** Most probe sequences end within this distance from their home slot. */
+    private static final int PROBE_BYTES = 5 * Long.BYTES;
+
+    /** Readable memory that is prefetched for an empty map. */
+    private static final long PLACEHOLDER =
+            Arena.global().allocate(2 * CACHE_LINE_BYTES, CACHE_LINE_BYTES).address();
+
+    private final RecordMap[] segments;
+    private final int secondLoadOffset;
+    private final long[] keys = new long[BATCH_SIZE];
+    private final long[] addresses = new long[BATCH_SIZE];
+    private final int[] slots = new int[BATCH_SIZE];
+
+    /** Receives the prefetching loads, which the compiler would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
+    /** No map of {@code segments} has slots of fewer than {@code minWidth} words. */
+    RecordPrefetcher(RecordMap[] segments, int minWidth) {
+        this.segments = segments;
+        this.secondLoadOffset = Math.min(CACHE_LINE_BYTES, (minWidth - 1) * Long.BYTES);
+    }
+
+    /** Prefetches the batch of pairs from {@code start}. A time is treated as a key, which is harmless. */
+    void prefetchSwipes(SwipeList swipes, int start) {
+        int count = Math.min(swipes.getPairCount() - start, BATCH_SIZE);
+        for (int index = 0; index < count; index++) {
+            keys[index] = swipes.getKey(start + index);
+        }
+        prefetchKeys(count);
+    }
+
+    /** Prefetches the keys of the batch of {@code records} from {@code startOffset}. */
+    void prefetchRecords(WordList records, int startOffset) {
+        int count = 0;
+        for (int offset = startOffset;
+                offset < records.getSize() && count < BATCH_SIZE;
+                offset = records.findNextRecord(offset)) {
+            keys[count++] = records.getWords()[offset];
+        }
+        prefetchKeys(count);
+    }
+
+    /** Equals {@link RecordMap#findSlot(long)}, and is faster if {@code key} has the position {@code index % BATCH_SIZE} in the latest batch. */
+    int findSlot(long key, int index) {
+        return selectSegment(key).findSlot(key, slots[index % BATCH_SIZE]);
+    }
+
+    private void prefetchKeys(int count) {
+        long sink = 0;
+        for (int index = 0; index < count; index++) {
+            sink += selectSegment(keys[index]).getBlock().address();
+        }
+        for (int index = 0; index < count; index++) {
+            addresses[index] = selectSegment(keys[index]).locateKey(keys[index], PLACEHOLDER);
+        }
+        sink += loadAddresses(count, PROBE_BYTES);
+        for (int index = 0; index < count; index++) {
+            RecordMap segment = selectSegment(keys[index]);
+            slots[index] = segment.predictSlot(keys[index]);
+            addresses[index] = segment.locateWords(slots[index], PLACEHOLDER);
+        }
+        prefetchSink = sink + loadAddresses(count, secondLoadOffset);
+    }
+
+    private long loadAddresses(int count, int secondOffset) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += NativeMemory.getLong(addresses[index]) + NativeMemory.getLong(addresses[index] + secondOffset);
+        }
+        return sum;
+    }
+
+    private RecordMap selectSegment(long key) {
+        return segments[(int) key & (segments.length - 1)];
+    }
+}
