@@ -126,17 +126,19 @@ public final class ShardTable implements AutoCloseable {
         if (version - 1 < minVersion || version - 1 > maxVersion) {
             return;
         }
+        int changeCount = rows.isEmpty() ? 0 : applier.prepareStep(version, rows, optimizer);
+        // From the first row change until the publication, every read must scan the undo log, so other work precedes the rows.
+        if (skipChanges.getSerializedSize() > 0) {
+            changeRowsOrClose(() -> skips.applyChanges(
+                    version, clockMillis, skipChanges, hash -> segmentVersions.getVersion(hash) == version - 1));
+        }
         if (!rows.isEmpty()) {
-            UndoLog undoLog = publisher.prepareUndoLog(applier.prepareStep(version, rows, optimizer));
+            UndoLog undoLog = publisher.prepareUndoLog(changeCount);
             changeRowsOrClose(() -> applier.applyStep(undoLog, clockMillis));
         }
         if (dormant.getSerializedSize() > 0) {
             recordDiskUse();
             changeRowsOrClose(() -> applier.applyDormantChanges(version, dormant, tier));
-        }
-        if (skipChanges.getSerializedSize() > 0) {
-            changeRowsOrClose(() -> skips.applyChanges(
-                    version, clockMillis, skipChanges, hash -> segmentVersions.getVersion(hash) == version - 1));
         }
         segmentVersions.advanceVersions(version);
         publishState();
