@@ -36,6 +36,7 @@ final class StepWriter {
 
     private final UpdateCodec codec;
     private final UpdateRounder rounder;
+    private final PositionSorter sorter = new PositionSorter();
     private final int keyedRowBytes;
     private final int updateBytes;
     private byte[] keyedRows = new byte[0];
@@ -130,7 +131,7 @@ final class StepWriter {
 
     /** Moves the row at each of {@code sourcePositions} to the corresponding target. Follows the updates, and precedes any activation. */
     void writeRelocations(RowStore store, IntList sourcePositions, IntList targetPositions) {
-        Arrays.sort(updateOrder, 0, updateCount);
+        sorter.sortWords(updateOrder, updateCount);
         for (int index = 0; index < sourcePositions.getSize(); index++) {
             int position = sourcePositions.getValue(index);
             // No change has the number -1, so this is the last update at or before the position.
@@ -204,7 +205,7 @@ final class StepWriter {
     }
 
     private ByteBuffer createRowColumn(TableLayout layout, long version, IntList sortedTombstones) {
-        Arrays.sort(updateOrder, 0, updateCount);
+        sorter.sortWords(updateOrder, updateCount);
         ByteBuffer rows = FrameFormat.ROW_COLUMN
                 .startFrame(StepColumns.HEADER_BYTES
                         + keyedCount * keyedRowBytes
