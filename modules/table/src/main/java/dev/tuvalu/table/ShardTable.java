@@ -127,7 +127,8 @@ public final class ShardTable implements AutoCloseable {
             return;
         }
         int changeCount = rows.isEmpty() ? 0 : applier.prepareStep(version, rows, optimizer);
-        // From the first row change until the publication, every read must scan the undo log, so other work precedes the rows.
+        // From the first row change until the publication, every read must scan the undo log, so other work precedes
+        // the rows.
         if (skipChanges.getSerializedSize() > 0) {
             changeRowsOrClose(() -> skips.applyChanges(
                     version, clockMillis, skipChanges, hash -> segmentVersions.getVersion(hash) == version - 1));

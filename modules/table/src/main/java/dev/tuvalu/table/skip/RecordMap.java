@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 
 /**
  * The records of one segment: an off-heap map from a 64-bit key to words that are not 0, with linear probing. One block has all
- * keys, and then each slot's words, which zeros follow to the end of their group of 16 or of the slot. A free slot has the key 0, so that key has a
+ * keys, and then each slot's words, which a 0 follows unless the record has the slot's whole width. A free slot has the key 0, so that key has a
  * further slot of its own, whose key field is 1 while it is used. One thread writes.
  */
 final class RecordMap {
@@ -20,8 +20,8 @@ final class RecordMap {
 
     private static final int BLOCK_ALIGNMENT = 64;
 
-    /** Words are read and written in whole groups, because the processor cannot predict the end of a loop over a record's length. */
-    private static final int GROUP_WORDS = 16;
+    /** Slots of this width, the usual one of histories, are copied in whole vectors. */
+    private static final int VECTOR_WIDTH = 16;
 
     /** The fields that a reader on another thread must have validated before it accesses their memory. */
     record Block(long address, int capacity, int width) {
@@ -52,12 +52,12 @@ final class RecordMap {
             if (slot == NO_SLOT) {
                 return 0;
             }
-            long start = getWordAddress(slot, 0);
+            if (width == VECTOR_WIDTH) {
+                return WordVectors.loadWords(getWordAddress(slot, 0), target, VECTOR_WIDTH);
+            }
             int length = 0;
-            for (int index = 0; index != width && (index % GROUP_WORDS != 0 || index == length); index++) {
-                long word = NativeMemory.getLong(start + (long) index * Long.BYTES);
-                target[index] = word;
-                length += (int) ((word | -word) >>> 63);
+            for (long word; length < width && (word = getWord(slot, length)) != 0; ) {
+                target[length++] = word;
             }
             return length;
         }
@@ -187,10 +187,12 @@ final class RecordMap {
         writeWords(slot, words, offset, length);
     }
 
-    /** Equals {@link #writeRecord} for a record that is not empty. {@code slot} is the result of {@link #findSlot}. */
+    /** Equals {@link #writeRecord} for a record that is not empty. {@code slot} is the result of {@link #findSlot}, and {@code words} has a slot's width. */
     void replaceRecord(long key, int slot, long[] words, int length) {
         if (slot == NO_SLOT || length > block.width) {
             writeRecord(key, words, 0, length);
+        } else if (block.width == VECTOR_WIDTH) {
+            WordVectors.storeWords(words, length, block.getWordAddress(slot, 0), VECTOR_WIDTH);
         } else {
             writeWords(slot, words, 0, length);
         }
@@ -198,10 +200,11 @@ final class RecordMap {
 
     private void writeWords(int slot, long[] words, int offset, int length) {
         long address = block.getWordAddress(slot, 0);
-        int end = Math.min(block.width, (length | (GROUP_WORDS - 1)) + 1);
-        for (int index = 0; index != end; index++) {
-            int recordMask = (index - length) >> 31;
-            NativeMemory.putLong(address + (long) index * Long.BYTES, words[offset + (index & recordMask)] & recordMask);
+        for (int index = 0; index != length; index++) {
+            NativeMemory.putLong(address + (long) index * Long.BYTES, words[offset + index]);
+        }
+        if (length < block.width) {
+            NativeMemory.putLong(address + (long) length * Long.BYTES, 0);
         }
     }
 

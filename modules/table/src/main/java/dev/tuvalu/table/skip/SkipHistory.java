@@ -10,6 +10,7 @@ import dev.tuvalu.core.cluster.SwipeTime;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.time.Duration;
+import jdk.incubator.vector.LongVector;
 
 /**
  * A reusable copy of one user's history, and the rule that derives her demotions from it.
@@ -219,30 +220,30 @@ final class SkipHistory {
         int lastRecent = rule.duration();
         int maxLength = rule.duration() + rule.window();
         long tag = SwipeEntry.getTag(entry);
-        long cancelledTag = tag & SwipeEntry.maskApproval(entry);
-        long allEntries = 0;
-        long olderEntries = 0;
+        int unusualCount = 0;
         int skipCount = 1;
-        for (int index = FIRST_ENTRY; index != maxLength; index++) {
-            long earlier = words[index] & ((index - length) >> 31);
-            int matchCount = SwipeEntry.countSkipOf(earlier, tag);
-            words[index] = earlier ^ (cancelledTag & -matchCount);
-            skipCount += matchCount;
-            allEntries |= earlier;
-            olderEntries |= earlier & ((lastRecent - index) >> 31);
+        for (int index = FIRST_ENTRY; index < maxLength; index += WordVectors.LANES) {
+            LongVector entries = WordVectors.loadVector(words, index).and(WordVectors.maskIndexes(index, length));
+            skipCount += SwipeEntry.matchSkipsOf(entries, tag).trueCount();
+            unusualCount += SwipeEntry.matchUnusualEntries(entries, WordVectors.maskIndexes(index, lastRecent + 1))
+                    .trueCount();
         }
-        if (length > maxLength || SwipeEntry.isContinuation(allEntries) || SwipeEntry.countNonSkip(olderEntries) != 0) {
+        if (length > maxLength || unusualCount != 0) {
             return NOT_PREPENDED;
         }
         words[FIRST_ENTRY] = SwipeEntry.setGap(words[FIRST_ENTRY], nextGap);
         // The last recent swipe stays only if it is a skip. Otherwise the next entry gets its gap, and keeps its index.
-        int removedCount = SwipeEntry.countNonSkip(words[lastRecent]);
+        int removedCount = SwipeEntry.countNonSkip(words[lastRecent] & ((lastRecent - length) >> 31));
         long next = words[lastRecent + 1];
         words[lastRecent + 1] =
                 SwipeEntry.setGap(next, SwipeEntry.getGap(next) + removedCount * SwipeEntry.getGap(words[lastRecent]));
         int shiftEnd = maxLength - removedCount * (rule.window() - 1);
-        for (int index = maxLength - 1; index != FIRST_ENTRY; index--) {
-            words[index] = words[index + ((index - shiftEnd) >> 31)];
+        // In descending order, so that no iteration reads the result of another.
+        for (int index = FIRST_ENTRY + 1 + ((maxLength - 3) & -WordVectors.LANES);
+                index > FIRST_ENTRY;
+                index -= WordVectors.LANES) {
+            WordVectors.loadVector(words, index)
+                    .bitwiseBlend(WordVectors.loadVector(words, index - 1), WordVectors.maskIndexes(index, shiftEnd)).intoArray(words, index);
         }
         words[FIRST_ENTRY] = SwipeEntry.setGap(entry, 0);
         length = Math.min(length + 1 - removedCount, maxLength);

@@ -2,6 +2,9 @@ package dev.tuvalu.table.skip;
 
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.SwipeKind;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * One category of one swipe, in a word that is never 0. From its lowest bit:
@@ -58,17 +61,17 @@ public final class SwipeEntry {
         return (int) ((((entry & (KIND_MASK | TAG_MASK)) ^ (SKIP | tag)) - 1) >>> 63);
     }
 
+    static VectorMask<Long> matchSkipsOf(LongVector entries, long tag) {
+        return entries.and(KIND_MASK | TAG_MASK).eq(SKIP | tag);
+    }
+
+    /** Matches continuations, and the approvals and other swipes in the lanes where {@code recentBits} is 0. */
+    static VectorMask<Long> matchUnusualEntries(LongVector entries, LongVector recentBits) {
+        return entries.and(recentBits.not().and(APPROVAL).or(CONTINUATION)).compare(VectorOperators.NE, 0);
+    }
+
     static boolean isSkipOf(long entry, long tag) {
         return (entry & (KIND_MASK | TAG_MASK)) == (SKIP | tag);
-    }
-
-    static boolean isApproval(long entry) {
-        return (entry & KIND_MASK) == APPROVAL;
-    }
-
-    /** Returns all bits for an approval, and otherwise 0. */
-    static long maskApproval(long entry) {
-        return (((entry & KIND_MASK) ^ APPROVAL) - 1) >> 63;
     }
 
     /** Returns 1 for an approval or another swipe, and 0 for a skip or the word 0. */
