@@ -243,7 +243,8 @@ final class SkipHistory {
                 index > FIRST_ENTRY;
                 index -= WordVectors.LANES) {
             WordVectors.loadVector(words, index)
-                    .bitwiseBlend(WordVectors.loadVector(words, index - 1), WordVectors.maskIndexes(index, shiftEnd)).intoArray(words, index);
+                    .bitwiseBlend(WordVectors.loadVector(words, index - 1), WordVectors.maskIndexes(index, shiftEnd))
+                    .intoArray(words, index);
         }
         words[FIRST_ENTRY] = SwipeEntry.setGap(entry, 0);
         length = Math.min(length + 1 - removedCount, maxLength);
