@@ -67,8 +67,37 @@ is looked up three times, by the owner before and after the commit and by the st
 | 1M events/s on 32 cores, three alternating runs | Trainer cores | Freshness p99, ms |
 |---|---|---|
 | 0.2.0 | 5.7, 5.6, 5.4 | 130, 45, 42 |
-| Before the last change | 7.2, 7.5, 7.3 | 528, 1,393, 249 |
+| Before the last change above | 7.2, 7.5, 7.3 | 528, 1,393, 249 |
 
 The first version took 7.0 cores against 5.2 in its only run without heavy steal time, so the cluster has not confirmed the microbenchmark's gains. In the second set, the records were 30% of
-the trainers' Java samples, and prefetching alone was 16%. The rest of the profile matched 0.2.0. Untried: writing the owner's computed histories after the commit
-instead of computing them again, keys beside their records, and applying histories on another thread.
+the trainers' Java samples, and prefetching alone was 16%. The rest of the profile matched 0.2.0.
+
+### Second attempt
+
+With async-profiler at 1M events/s, skips took 1.3 of the trainers' 6.6 cores: encoding 0.55, applying histories 0.53, demotions 0.17 and collecting swipes 0.05.
+Demotions took 0.31 cores of the three replicas. No thread was busy more than half of the time, so the guess of saturated shard threads was wrong.
+The records already use huge pages, and their growth was not among the profile's larger entries.
+
+| Change | Nanoseconds per swipe: encode + owner + standby | Result |
+|---|---|---|
+| None | 438 + 283 + 369 | |
+| One staged prefetcher for histories and demotions; scalar loops of a fixed length | 303 + 248 + 303 | 0.78 times the first row, but 0.77 to 0.96 on an idle machine. The prefetcher stayed |
+| Vector operations on 16-word histories | 246 + 171 + 238 | 0.77 times the previous row |
+| The owner writes its computed histories after the commit | 281 + 126 + 243, against 253 + 171 + 239 in that run | 2%, because copying costs nearly as much as computing. Discarded |
+
+The variants ran side by side in `SkipRecordBenchmark`, with 1M users (600,000 in the last row) on a heavily loaded machine. Two further changes have only
+the evidence of profiles on a contended host, as shares of the trainers' samples:
+
+- A radix sort of a step's updates takes 0.5%, whereas the comparison sort and its caller took 1.8%.
+- Skip changes now precede the rows of their step, which shortens the interval in which reads scan the undo log. Repeated lookups fell from 1.6% to 0.8%. The replicas showed no gain.
+
+| Alternating runs | Trainer cores | Freshness p99, ms | CPU withheld by the host, s per run |
+|---|---|---|---|
+| 0.2.0 | 5.0, 5.1, 5.2 | 47, 41, 45 | 14, 13, 8 |
+| Without the vector operations | 6.4, 6.6, 6.1 | 116, 60, 222 | 21, 4, 9 |
+| 0.2.0 | 5.2, 5.9 | 14,549, 336 | 934, 115 |
+| With them | 6.7, 7.0 | 4,620, 1,982 | 451, 73 |
+
+The ratio of the trainers' cores fell from 1.30 to 1.25 in the first set. The second set is too disturbed to show a gain, and **both miss the target.**
+The rest of the replicas' increase is unexplained. One run of this version in each set had slow event appends, with means of 34 and 116 ms against 5 to 11 in its other runs, so the shared disk is a suspect:
+swipes add 16 bytes per event to the delta logs, and histories enlarge the checkpoints. Untried: measuring that, keys beside their records, and applying a standby's histories on another thread.
