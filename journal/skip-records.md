@@ -101,3 +101,20 @@ the evidence of profiles on a contended host, as shares of the trainers' samples
 The ratio of the trainers' cores fell from 1.30 to 1.25 in the first set. The second set is too disturbed to show a gain, and **both miss the target.**
 The rest of the replicas' increase is unexplained. One run of this version in each set had slow event appends, with means of 34 and 116 ms against 5 to 11 in its other runs, so the shared disk is a suspect:
 swipes add 16 bytes per event to the delta logs, and histories enlarge the checkpoints. Untried: measuring that, keys beside their records, and applying a standby's histories on another thread.
+
+## Against the revised release 0.2.0
+
+The same command ran three times on each side, alternately, with all of the changes above. Every audit passed.
+
+| | Revised 0.2.0 | Skip records |
+|---|---|---|
+| Trainer cores | 10.1, 12.5, 12.4 | 6.4, 6.2, 6.6 |
+| Replica cores | 7.1, 6.2, 5.6 | 7.2, 6.9, 7.8 |
+| Freshness p50, ms | 5,964, 451, 226 | 156, 117, 118 |
+| Freshness p99, ms | 8,159, 1,008, 844 | 856, 328, 1,483 |
+| Acknowledgement p99, ms | 54, 32, 217 | 498, 330, 133 |
+| Scoring p99, ms | 53, 23, 17 | 103, 21, 91 |
+| Mean append to the event log, ms | 6.6, 5.1, 33 | 83, 69, 19 |
+
+Trainers take half of the cores, but the tails of acknowledgements and scoring were longer, and replicas took more. The host was not quiet, and the causes are unknown. Slow appends appeared in
+earlier runs too, so the next thing to measure is the bytes that swipes and histories add to the delta logs and checkpoints on the shared disk.
