@@ -46,3 +46,17 @@ dead letters counted as copies. The options were compared by reasoning.
 
 A batch with a state made a repair remove its source, which would now have hit the first batch after every restart. `state_survives_rewind` exempts a batch that only adds a span.
 `SharedDeadLetterTopicTest` has the cases.
+
+## Rewinds of the original topic
+
+A review found that one dead letter could change from foreign to own. After a rewind it is skipped while it lies beyond its source's offset, and it matched the span again
+once the original's consumer had passed it. The index then had a floor above the skipped offsets, and discarded their new copies. If the records had become valid, the old dead letters were trained as well.
+
+| Option | Result |
+|---|---|
+| Store the skipped offsets as holes in the index | More state, and the double training stays |
+| Wait until the original's consumer has passed the offset | Blocks while that consumer is stopped, and the double training stays |
+| A span per run of a consumer | Rebalances would use up the 64 spans that a restored cluster needs |
+| A random ID per span, and a new span after each update of the source | Chosen. A repair changes the incarnation, so it needs no further mark |
+
+`SharedDeadLetterTopicTest.trainsEachRecordOnceAfterARewindOfTheOriginal` covers both failures.

@@ -71,3 +71,15 @@ That spread hides any effect of the order on the model's quality.
 In a profile of 5M events, the calling thread spent 63% on reading, 27% on hashing and 8% on dividing events. Skipping the search for a repeated header in rows of
 integers, and comparing the column names by reference, reduced the reading from 5.4 to 6.1 s of CPU time to 4.5 to 4.9 s. The table does not include that.
 The rest is spread evenly. Reading in parallel would need the checks of whole columns to be mergeable, and was not tried.
+
+## Gaps and later repairs or rewinds
+
+A replay takes an absent gap for no loss, and a repair took a stored gap for its own earlier work. Reading the code showed three cases in which that was wrong:
+
+| Case | Now |
+|---|---|
+| A second repair removes a gap's source | It adds an uncertain gap with the same offsets. |
+| The same offsets are lost again after a rewind | A stored gap counts only if it started after the batch that passed the loss. The log's order shows that. Where unknown entries conceal it, the new gap is uncertain. |
+| A rewinding restore reset a later gap to 0, although the snapshot had its events | The restore finishes such a gap. |
+
+Putting the log offset of the loss into the gap's name was rejected: a snapshot carries names into a cluster with another log.

@@ -1,6 +1,7 @@
 package dev.tuvalu.api;
 
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -27,13 +28,19 @@ public record ReplayGap(String parentName, long startOffset, long endOffset, boo
                         name.group(2) != null));
     }
 
-    /** The name ends with the lowest nonce that routes it to the partition of its parent. */
-    public String formatName(int partitionCount) {
+    /** Returns the gap that replaces this one once its source's offset is lost. */
+    public ReplayGap markUncertain() {
+        return new ReplayGap(parentName, startOffset, endOffset, true);
+    }
+
+    /** The name ends with the lowest nonce that routes it to the partition of its parent, and makes it differ from {@code usedNames}. */
+    public String formatName(int partitionCount, Set<String> usedNames) {
         String prefix = parentName + (isUncertain ? "/uncertain-gap/" : "/gap/") + startOffset + "-" + endOffset + "/";
         int partition = RoutingHash.computeForSource(parentName).selectPartition(partitionCount);
         return IntStream.iterate(0, nonce -> nonce + 1)
                 .mapToObj(nonce -> prefix + nonce)
                 .filter(name -> RoutingHash.computeForSource(name).selectPartition(partitionCount) == partition)
+                .filter(name -> !usedNames.contains(name))
                 .findFirst()
                 .orElseThrow();
     }

@@ -62,7 +62,7 @@ record BatchRecords(
                 candidates.add(record);
             }
         }
-        ConsumerState state = ConsumerStates.addSpan(storedState, stored.getOffset(), incarnation);
+        ConsumerState state = ConsumerStates.addSpan(storedState, stored, incarnation);
         if (index != null) {
             state = state.toBuilder()
                     .clearOrigins()

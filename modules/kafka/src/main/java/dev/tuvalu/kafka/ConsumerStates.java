@@ -8,6 +8,7 @@ import dev.tuvalu.kafka.proto.ConsumerState.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.KafkaException;
 
 /**
@@ -17,7 +18,7 @@ import org.apache.kafka.common.KafkaException;
 final class ConsumerStates {
     static final int FORMAT_VERSION = 1;
     static final int MAX_SPAN_COUNT = 64;
-    static final int MAX_SPANS_BYTES = MAX_SPAN_COUNT * 32;
+    static final int MAX_SPANS_BYTES = MAX_SPAN_COUNT * 40;
 
     private ConsumerStates() {}
 
@@ -34,15 +35,19 @@ final class ConsumerStates {
         }
     }
 
-    /** Returns {@code state} for a batch of {@code incarnation} at {@code startOffset}. Any later span is from before a rewind. */
-    static ConsumerState addSpan(ConsumerState state, long startOffset, ClusterIncarnation incarnation) {
+    /**
+     * Returns {@code state} for the next batch of {@code source}. After a rewind that batch starts a span with a new ID, so a dead
+     * letter that was beyond the source's offset never matches a span again.
+     */
+    static ConsumerState addSpan(ConsumerState state, Source source, ClusterIncarnation incarnation) {
         List<Span> spans = new ArrayList<>(state.getSpansList());
-        spans.removeIf(span -> span.getStartOffset() >= startOffset);
         long hash = incarnation.computeHash();
-        if (spans.isEmpty() || spans.getLast().getIncarnationHash() != hash) {
+        if (spans.isEmpty() || spans.getLast().getIncarnationHash() != hash || source.getIsStateUpdated()) {
+            spans.removeIf(span -> span.getStartOffset() >= source.getOffset());
             spans.add(Span.newBuilder()
-                    .setStartOffset(startOffset)
+                    .setStartOffset(source.getOffset())
                     .setIncarnationHash(hash)
+                    .setId(ThreadLocalRandom.current().nextLong())
                     .build());
         }
         return state.toBuilder()
@@ -56,11 +61,11 @@ final class ConsumerStates {
         return parseState(source.getState()).getSpansList();
     }
 
-    /** Returns the hash of the incarnation that has consumed {@code offset}, in hexadecimal. Requires an offset below the source's. */
-    static Optional<String> findIncarnation(List<Span> spans, long offset) {
+    /** Returns the ID of the span that has {@code offset}, in hexadecimal. Requires an offset below the source's. */
+    static Optional<String> findSpanId(List<Span> spans, long offset) {
         return spans.reversed().stream()
                 .filter(span -> span.getStartOffset() <= offset)
                 .findFirst()
-                .map(span -> Long.toHexString(span.getIncarnationHash()));
+                .map(span -> Long.toHexString(span.getId()));
     }
 }

@@ -49,10 +49,10 @@ final class DeadLetterFilter {
         if (!source.getName().isEmpty() && offset >= source.getOffset()) {
             return true;
         }
-        String incarnation = DeadLetterId.readLastHeader(record, DeadLetterId.INCARNATION_HEADER);
-        return !ConsumerStates.findIncarnation(
+        String spanId = DeadLetterId.readLastHeader(record, DeadLetterId.SPAN_HEADER);
+        return !ConsumerStates.findSpanId(
                         spansBySource.computeIfAbsent(sourceName, _ -> ConsumerStates.listSpans(source)), offset)
-                .map(incarnation::equals)
+                .map(spanId::equals)
                 .orElseGet(() -> clusterId.equals(DeadLetterId.readLastHeader(record, DeadLetterId.CLUSTER_HEADER))
                         && isOwnGroup(group));
     }

@@ -24,7 +24,7 @@ record DeadLetterId(Origin origin, long offset, long version) {
     static final String GROUP_HEADER = "tuvalu.group";
     static final String SOURCE_HEADER = "tuvalu.source";
     static final String CLUSTER_HEADER = "tuvalu.cluster";
-    static final String INCARNATION_HEADER = "tuvalu.incarnation";
+    static final String SPAN_HEADER = "tuvalu.span";
     static final String DESTINATION_HEADER = "tuvalu.dead_letter_topic";
 
     /** The copy's own timestamp is new, because retention would delete a copy with an old one early. */

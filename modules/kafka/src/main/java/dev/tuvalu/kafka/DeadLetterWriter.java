@@ -87,7 +87,7 @@ final class DeadLetterWriter {
 
     private Future<RecordMetadata> sendRecord(
             ProducerRecord<byte[], byte[]> deadLetter, Rejecter rejecter, InvalidRecord invalid) {
-        String incarnation = ConsumerStates.findIncarnation(
+        String spanId = ConsumerStates.findSpanId(
                         rejecter.spans(), invalid.original().offset())
                 .orElse("");
         deadLetter
@@ -102,7 +102,7 @@ final class DeadLetterWriter {
                 .add(DeadLetterId.GROUP_HEADER, encodeText(settings.group()))
                 .add(DeadLetterId.SOURCE_HEADER, encodeText(rejecter.sourceName()))
                 .add(DeadLetterId.CLUSTER_HEADER, encodeText(rejecter.clusterId()))
-                .add(DeadLetterId.INCARNATION_HEADER, encodeText(incarnation))
+                .add(DeadLetterId.SPAN_HEADER, encodeText(spanId))
                 .add("tuvalu.error", encodeText(invalid.error()));
         return producer.send(deadLetter);
     }

@@ -147,6 +147,7 @@ final class RecordSink {
             Source advanced = stored.toBuilder()
                     .setOffset(range.getEndOffset())
                     .setState(batch.state().orElse(stored.getState()))
+                    .clearIsStateUpdated()
                     .build();
             writeDeadLetters(advanced, rejected);
             return rejected.isEmpty()

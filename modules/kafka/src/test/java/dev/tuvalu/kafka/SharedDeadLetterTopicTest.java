@@ -75,6 +75,25 @@ class SharedDeadLetterTopicTest {
         assertEachRecordIsTrainedOnce(copy);
     }
 
+    /** The consumer of the dead letters is first ahead of the rewound one, and then behind it. A restore keeps the state. */
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+    void trainsEachRecordOnceAfterARewindOfTheOriginal(boolean keepsState, boolean isStillInvalid) {
+        String name = "kafka/events/0/feed";
+        produceEvents("skip", 1);
+        first.consumeTopic("events", "feed");
+        Source.Builder rewound = first.sources.get(name).toBuilder().setIsStateUpdated(keepsState);
+        produceEvents("like", DeadLetterIndex.LISTED_ID_COUNT + 1000);
+        first.consumeTopic("events", "feed", "like");
+        first.sources.put(name, (keepsState ? rewound : rewound.clearState()).build());
+
+        first.consumeUntilOffset("events.invalid", "retry", 100);
+        first.consumeTopic("events", "feed", isStillInvalid ? "like" : "share");
+        first.consumeTopic("events.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
     @Test
     void trainsDeadLettersOfMoreIncarnationsThanTheStateLists() {
         for (int index = 0; index < 2 * ConsumerStates.MAX_SPAN_COUNT; index++) {
@@ -106,7 +125,7 @@ class SharedDeadLetterTopicTest {
         new Cluster("second", "1").consumeTopic("events", "other", "skip");
         first.consumeTopic("events", "feed", "like");
         for (ConsumerRecord<byte[], byte[]> deadLetter : getRecords("events.invalid")) {
-            List.of("source", "cluster", "incarnation", "dead_letter_topic")
+            List.of("source", "cluster", "span", "dead_letter_topic")
                     .forEach(name -> deadLetter.headers().remove("tuvalu." + name));
         }
 
@@ -168,6 +187,10 @@ class SharedDeadLetterTopicTest {
         }
 
         void consumeTopic(String topic, String group, String... unknownActions) {
+            consumeUntilOffset(topic, group, getRecords(topic).size(), unknownActions);
+        }
+
+        void consumeUntilOffset(String topic, String group, int endOffset, String... unknownActions) {
             Topology.Builder topology = TOPOLOGY.toBuilder();
             Set.of(unknownActions).forEach(topology::removeActionLabels);
             var settings = new ConsumerSettings(
@@ -187,7 +210,7 @@ class SharedDeadLetterTopicTest {
             Source source = sources.computeIfAbsent(
                     name, _ -> Source.newBuilder().setName(name).build());
             List<ConsumerRecord<byte[], byte[]>> records = getRecords(topic);
-            for (var batch : Lists.partition(records.subList((int) source.getOffset(), records.size()), 250)) {
+            for (var batch : Lists.partition(records.subList((int) source.getOffset(), endOffset), 250)) {
                 var range = SourceRange.newBuilder()
                         .setName(name)
                         .setStartOffset(source.getOffset())
@@ -205,7 +228,10 @@ class SharedDeadLetterTopicTest {
             SourceRange range = request.getSource();
             trainedUsers.addAll(request.getColumns(0).getIdsList());
             Source.Builder source = sources.get(range.getName()).toBuilder().setOffset(range.getEndOffset());
-            sources.put(range.getName(), (range.hasState() ? source.setState(range.getState()) : source).build());
+            if (range.hasState()) {
+                source.setState(range.getState()).clearIsStateUpdated();
+            }
+            sources.put(range.getName(), source.build());
             return CompletableFuture.completedFuture(TokenResponse.newBuilder()
                     .setSourceOffset(range.getEndOffset())
                     .build());

@@ -64,7 +64,7 @@ final class FakeCluster implements ReplayCluster {
         for (SendEventsRequest batch : lostBatches) {
             SourceRange range = batch.getSource();
             String name = new ReplayGap(range.getName(), range.getStartOffset(), range.getEndOffset(), isUncertain)
-                    .formatName(4);
+                    .formatName(4, sources.keySet());
             sources.put(name, Source.newBuilder().setName(name).build());
         }
         lostBatches.clear();

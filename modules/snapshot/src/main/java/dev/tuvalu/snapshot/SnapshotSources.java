@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
 import com.google.protobuf.TextFormat;
 import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.ReplayGap;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
@@ -63,9 +64,7 @@ public record SnapshotSources(SourceList before, SourceList after) {
         SourceNames.indexSources(current.getSourcesList()).forEach((fingerprint, source) -> {
             if (rewinds) {
                 if (isComplete) {
-                    changes.putIfAbsent(
-                            fingerprint,
-                            Source.newBuilder().setName(source.getName()).build());
+                    changes.putIfAbsent(fingerprint, createRewoundSource(source.getName()));
                 }
             } else {
                 changes.computeIfPresent(
@@ -73,6 +72,14 @@ public record SnapshotSources(SourceList before, SourceList after) {
             }
         });
         return List.copyOf(changes.values());
+    }
+
+    /** A later gap is finished instead, because the snapshot either has its events or sends them through its parent. */
+    private static Source createRewoundSource(String name) {
+        return Source.newBuilder()
+                .setName(name)
+                .setOffset(ReplayGap.parseName(name).map(ReplayGap::endOffset).orElse(0L))
+                .build();
     }
 
     /** Returns the sources that a rewind removes: the snapshot lacks their offsets, but its rows may reflect their records. */

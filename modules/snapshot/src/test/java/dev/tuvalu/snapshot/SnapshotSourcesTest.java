@@ -28,6 +28,12 @@ class SnapshotSourcesTest {
     }
 
     @Test
+    void rewindFinishesAGapThatTheSnapshotLacks() {
+        assertThat(sources.listChanges(createList(Map.of("replay/a/gap/10-30/0", 0)), true))
+                .containsAll(createList(Map.of("replay/a/gap/10-30/0", 30)).getSourcesList());
+    }
+
+    @Test
     void restoreSetsNoHold() {
         SourceList held = createList(Map.of("#hold/1", 0));
 

@@ -1,8 +1,11 @@
 package dev.tuvalu.ingest.deduplication;
 
+import static java.util.stream.Collectors.toCollection;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.ReplayGap;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
@@ -25,11 +28,14 @@ import java.nio.ByteOrder;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Edits a copy of a partition's fingerprints and source offsets after a loss of entries, so that no retry is acknowledged
@@ -80,30 +86,48 @@ public final class FingerprintEditor {
      * Returns an entry that removes the sources and withdraws the unfinished deletions of {@code position} and of {@code
      * laterBatches}, if there are any.
      */
-    public static Optional<ByteString> encodeRemovals(PartitionHeader position, List<StoredBatch> laterBatches) {
+    public static Optional<ByteString> encodeRemovals(
+            PartitionHeader position, List<StoredBatch> laterBatches, int partitionCount) {
         var deletions = new PendingDeletions(position);
         deletions.addBatches(laterBatches);
         List<StoredBatch> batches = new ArrayList<>(deletions.createWithdrawals());
-        createSourceRemoval(position, laterBatches).ifPresent(batches::add);
+        createSourceRemoval(position, laterBatches, partitionCount).ifPresent(batches::add);
         return batches.isEmpty() ? Optional.empty() : Optional.of(EventEntryCodec.encodeEntry(batches));
     }
 
-    private static Optional<StoredBatch> createSourceRemoval(PartitionHeader position, List<StoredBatch> laterBatches) {
-        var sources = new SourceOffsets(position);
-        sources.addBatches(laterBatches);
-        var update = UpdateSourcesRequest.newBuilder()
-                .addAllRemovedNames(sources.listSources().getSourcesList().stream()
-                        .map(Source::getName)
-                        .filter(name -> !SourceNames.isLostOffsetsMarker(name))
-                        .toList())
-                .build();
+    /** A replay takes an absent gap for no loss, so an unfinished one is replaced. A finished one cannot have advanced, and stays. */
+    private static Optional<StoredBatch> createSourceRemoval(
+            PartitionHeader position, List<StoredBatch> laterBatches, int partitionCount) {
+        var offsets = new SourceOffsets(position);
+        offsets.addBatches(laterBatches);
+        List<Source> sources = offsets.listSources().getSourcesList();
+        Set<String> usedNames = sources.stream().map(Source::getName).collect(toCollection(HashSet::new));
+        var builder = UpdateSourcesRequest.newBuilder();
+        for (Source source : sources) {
+            Optional<ReplayGap> gap = ReplayGap.parseName(source.getName());
+            if (gap.map(stored -> source.getOffset() < stored.endOffset())
+                    .orElse(!SourceNames.isLostOffsetsMarker(source.getName()))) {
+                builder.addRemovedNames(source.getName());
+                gap.ifPresent(stored -> builder.addSourcesBuilder()
+                        .setName(reserveName(stored.markUncertain(), partitionCount, usedNames)));
+            }
+        }
+        UpdateSourcesRequest update = builder.build();
         Fingerprint fingerprint = Fingerprint.computeForSourceUpdate("recover", update);
         StoredBatch batch = StoredBatch.newBuilder()
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
-                .setSourceUpdate(SourceUpdate.newBuilder().addAllRemovedNames(update.getRemovedNamesList()))
+                .setSourceUpdate(SourceUpdate.newBuilder()
+                        .addAllSources(update.getSourcesList())
+                        .addAllRemovedNames(update.getRemovedNamesList()))
                 .build();
         return update.getRemovedNamesCount() == 0 ? Optional.empty() : Optional.of(batch);
+    }
+
+    private static String reserveName(ReplayGap gap, int partitionCount, Set<String> usedNames) {
+        String name = gap.formatName(partitionCount, usedNames);
+        usedNames.add(name);
+        return name;
     }
 
     /** Returns the first segment that no chunk has supplied. */
@@ -155,12 +179,19 @@ public final class FingerprintEditor {
 
     /** Records that a source without an offset may have trained records, so that it does not start again by itself. */
     public void markOffsetsLost(Instant repairTime) {
-        addSource(SourceNames.formatLostOffsetsMarker(repairTime));
+        addedSourceNames.add(SourceNames.formatLostOffsetsMarker(repairTime));
     }
 
-    /** Adds a source with offset 0. */
-    public void addSource(String name) {
-        addedSourceNames.add(name);
+    /** Adds a source for each of {@code newGaps}, and an uncertain one for each gap of {@link #listRemovedSources}. */
+    public void addReplayGaps(List<ReplayGap> newGaps, PartitionHeader position, int partitionCount) {
+        Set<String> usedNames = position.getSourceOffsetsList().stream()
+                .map(PartitionHeader.SourceOffset::getName)
+                .collect(toCollection(HashSet::new));
+        Stream<ReplayGap> replacements = listRemovedSources(position).stream()
+                .flatMap(source -> ReplayGap.parseName(source.getName()).stream())
+                .map(ReplayGap::markUncertain);
+        Stream.concat(newGaps.stream(), replacements)
+                .forEach(gap -> addedSourceNames.add(reserveName(gap, partitionCount, usedNames)));
     }
 
     /** Returns the sources that {@link #encodeCheckpoint} omits, because their last records may be lost. */

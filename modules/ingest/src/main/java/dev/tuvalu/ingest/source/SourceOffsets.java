@@ -40,7 +40,8 @@ public final class SourceOffsets {
                     .setName(selectName(source.getName(), fingerprint))
                     .setOffset(source.getOffset())
                     .addAllRejectedRecords(source.getRejectedRecordsList())
-                    .setState(source.getState());
+                    .setState(source.getState())
+                    .setIsStateUpdated(source.getIsStateUpdated());
             if (source.hasEpoch()) {
                 restored.setEpoch(source.getEpoch());
             }
@@ -135,8 +136,7 @@ public final class SourceOffsets {
                 advanceSource(BatchEncoder.getFingerprint(batch), batch.getSource());
             } else if (batch.hasSourceUpdate()) {
                 SourceUpdate update = batch.getSourceUpdate();
-                update.getSourcesList()
-                        .forEach(source -> putSource(SourceNames.getFingerprint(source.getName()), source));
+                update.getSourcesList().forEach(this::updateSource);
                 update.getRemovedNamesList().forEach(name -> removeSource(SourceNames.getFingerprint(name)));
                 isExhaustive &= update.getRemovedNamesCount() == 0;
             }
@@ -152,7 +152,8 @@ public final class SourceOffsets {
                     .setName(source.getName())
                     .setOffset(source.getOffset())
                     .addAllRejectedRecords(source.getRejectedRecordsList())
-                    .setState(source.getState());
+                    .setState(source.getState())
+                    .setIsStateUpdated(source.getIsStateUpdated());
             if (source.hasEpoch()) {
                 stored.setEpoch(source.getEpoch());
             }
@@ -165,6 +166,14 @@ public final class SourceOffsets {
 
     private Source getSource(Fingerprint source) {
         return sources.getOrDefault(source, Source.getDefaultInstance());
+    }
+
+    private void updateSource(Source source) {
+        putSource(
+                SourceNames.getFingerprint(source.getName()),
+                source.toBuilder()
+                        .setIsStateUpdated(!source.getState().isEmpty())
+                        .build());
     }
 
     private void advanceSource(Fingerprint fingerprint, SourceRange range) {
@@ -180,7 +189,7 @@ public final class SourceOffsets {
                 .distinct()
                 .forEach(source::addRejectedRecords);
         if (range.hasState()) {
-            source.setState(range.getState());
+            source.setState(range.getState()).clearIsStateUpdated();
         }
         if (range.hasEpoch()) {
             source.setEpoch(range.getEpoch());

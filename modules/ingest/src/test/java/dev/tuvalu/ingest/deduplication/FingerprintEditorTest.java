@@ -2,6 +2,7 @@ package dev.tuvalu.ingest.deduplication;
 
 import static dev.tuvalu.ingest.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
@@ -39,6 +40,7 @@ import dev.tuvalu.log.StoredNames;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -290,12 +292,59 @@ final class FingerprintEditorTest {
                 .build());
 
         ByteString removal =
-                FingerprintEditor.encodeRemovals(header, laterBatches).orElseThrow();
+                FingerprintEditor.encodeRemovals(header, laterBatches, 1).orElseThrow();
 
         List<StoredBatch> batches = EventEntryCodec.decodeEntry(removal);
         assertThat(batches.getFirst().getSourceUpdate().getRemovedNamesList()).containsExactly("source", "later");
         sources.addBatches(batches);
         assertThat(sources.listSources().getSourcesList()).isEmpty();
+    }
+
+    @Test
+    void removalKeepsAFinishedGapAndMakesAnUnfinishedOneUncertain() {
+        var _ = readCopyAfter();
+        PartitionHeader position = addSources(Map.of("replay/a/gap/1-10/0", 10L, "replay/a/gap/20-30/0", 25L));
+        var sources = new SourceOffsets(position);
+
+        sources.addBatches(EventEntryCodec.decodeEntry(
+                FingerprintEditor.encodeRemovals(position, List.of(), 1).orElseThrow()));
+
+        assertThat(sources.listSources().getSourcesList())
+                .extracting(Source::getName, Source::getOffset)
+                .containsExactly(tuple("replay/a/gap/1-10/0", 10L), tuple("replay/a/uncertain-gap/20-30/0", 0L));
+    }
+
+    @Test
+    void gapThatFollowsLostRecordsBecomesUncertain() {
+        FingerprintEditor editor = readCopyAfter();
+        header = addSources(Map.of("replay/a/gap/20-30/0", 30L));
+        editor.addUnknownEntry(/* followsHeader= */ false);
+
+        editor.addReplayGaps(List.of(), header, 1);
+        restartFromCheckpoint(editor);
+
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSourcesList())
+                .extracting(Source::getName, Source::getOffset)
+                .containsExactly(tuple("replay/a/uncertain-gap/20-30/0", 0L));
+    }
+
+    @Test
+    void updatedStateStaysMarkedAcrossARepairUntilABatchReplacesIt() {
+        ByteString state = ByteString.copyFromUtf8("state");
+        var _ = cluster.awaitValue(node.ingest.updateSources(UpdateSourcesRequest.newBuilder()
+                .setBatchId("rewind")
+                .addSources(Source.newBuilder().setName("source").setState(state))
+                .build()));
+        restartFromCheckpoint(readCopyAfter(createSourceBatch(0)));
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSources(0).getIsStateUpdated())
+                .isTrue();
+
+        SendEventsRequest.Builder batch = createSourceBatch(1).toBuilder();
+        batch.getSourceBuilder().setState(state);
+        cluster.sendBatch(node, batch.build());
+
+        assertThat(cluster.awaitValue(node.ingest.listSources()).getSources(0).getIsStateUpdated())
+                .isFalse();
     }
 
     @ParameterizedTest
@@ -314,7 +363,7 @@ final class FingerprintEditorTest {
         }
 
         List<StoredBatch> removals = FingerprintEditor.encodeRemovals(
-                        position.build(), isInHeader ? List.of() : announcements)
+                        position.build(), isInHeader ? List.of() : announcements, 1)
                 .map(EventEntryCodec::decodeEntry)
                 .orElse(List.of());
         deletions.addBatches(removals);
@@ -331,6 +380,16 @@ final class FingerprintEditorTest {
                         .setStartOffset(offset)
                         .setEndOffset(offset + 1))
                 .build();
+    }
+
+    private PartitionHeader addSources(Map<String, Long> offsets) {
+        PartitionHeader.Builder position = header.toBuilder();
+        offsets.forEach((name, offset) -> position.addSourceOffsetsBuilder()
+                .setName(name)
+                .setFingerprintHigh(SourceNames.getFingerprint(name).high())
+                .setFingerprintLow(SourceNames.getFingerprint(name).low())
+                .setOffset(offset));
+        return position.build();
     }
 
     private FingerprintEditor readCopyAfter(SendEventsRequest... batches) {

@@ -215,9 +215,10 @@ final class FingerprintRepair {
             editor.markOffsetsLost(
                     Instant.ofEpochMilli(context.node().controlLoop().getUnixMillis()));
         }
-        findSourceGaps(lostOffsets, trainedOffset, untrainedOffset)
-                .listNewReplayGaps(position)
-                .forEach(gap -> editor.addSource(gap.formatName(partitionCount)));
+        editor.addReplayGaps(
+                findSourceGaps(lostOffsets, trainedOffset, untrainedOffset).listNewReplayGaps(position),
+                position,
+                partitionCount);
         long offset = getOffset(position);
         CheckpointWriter writer = context.runOnLoop(store::begin);
         for (ByteString chunk : editor.encodeCheckpoint(position)) {
@@ -232,8 +233,8 @@ final class FingerprintRepair {
      * which stops a consumer that has committed an offset. Those entries may also have had any announced deletion, which would
      * erase later events if it were logged again, so the announcements are withdrawn.
      */
-    Map<Long, ByteString> createRemovals(RangeSet<Long> lostOffsets, long trainedOffset, long untrainedOffset)
-            throws Exception {
+    Map<Long, ByteString> createRemovals(
+            RangeSet<Long> lostOffsets, long trainedOffset, long untrainedOffset, int partitionCount) throws Exception {
         RangeSet<Long> trained = lostOffsets.subRangeSet(Range.lessThan(untrainedOffset));
         if (trained.isEmpty()) {
             return Map.of();
@@ -252,7 +253,7 @@ final class FingerprintRepair {
                         .clearIdCounts()
                         .clearOperation()
                         .build()));
-        return FingerprintEditor.encodeRemovals(position, laterBatches)
+        return FingerprintEditor.encodeRemovals(position, laterBatches, partitionCount)
                 .map(entry -> Map.of(lastOffset, entry))
                 .orElse(Map.of());
     }

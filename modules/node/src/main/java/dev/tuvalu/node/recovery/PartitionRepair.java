@@ -117,7 +117,8 @@ final class PartitionRepair {
      */
     void replacePartition(long retainedOffset, long trainedOffset) throws Exception {
         RangeSet<Long> lostOffsets = listLostOffsets();
-        Map<Long, ByteString> removals = fingerprints.createRemovals(lostOffsets, trainedOffset, trainedEndOffset);
+        Map<Long, ByteString> removals =
+                fingerprints.createRemovals(lostOffsets, trainedOffset, trainedEndOffset, partitionCount);
         fingerprints.replaceCheckpoint(lostOffsets, trainedOffset, trainedEndOffset, partitionCount);
         long firstOffset = lostOffsets.isEmpty()
                 ? retainedOffset

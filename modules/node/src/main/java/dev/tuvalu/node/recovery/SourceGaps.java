@@ -10,11 +10,11 @@ import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.ingest.deduplication.FingerprintEditor.Outcome;
 import dev.tuvalu.ingest.proto.PartitionHeader;
+import dev.tuvalu.ingest.proto.PartitionHeader.SourceOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Finds the records that lost entries of an event log may have held, and to which their source does not return, because a later
@@ -24,13 +24,19 @@ final class SourceGaps {
     /** Of the entries so far whose batches are unknown: those that some shard lacks, and those that some shard may have trained. */
     private record UnknownCounts(long lostCount, long trainedCount) {}
 
-    private static final class Progress {
+    /** The time at which a surviving batch had passed a gap: the number of batches so far, and the unknown entries before it. */
+    private record Confirmation(long batchCount, UnknownCounts counts) {}
+
+    private final class Progress {
         private final RangeMap<Long, Outcome> gaps = TreeRangeMap.create();
+        private final RangeMap<Long, Confirmation> confirmations = TreeRangeMap.create();
         /** The losses after the last intact batch. */
         private final RangeMap<Long, Outcome> pendingGaps = TreeRangeMap.create();
 
         private long endOffset;
         private UnknownCounts countsAtEnd;
+        /** The number of batches when the offset last left 0, or -1 if that is unknown. */
+        private long startBatchCount = -1;
 
         Progress(UnknownCounts countsAtEnd) {
             this.countsAtEnd = countsAtEnd;
@@ -38,6 +44,10 @@ final class SourceGaps {
 
         void confirmGaps() {
             pendingGaps.asMapOfRanges().forEach(gaps::putCoalescing);
+            pendingGaps
+                    .asMapOfRanges()
+                    .keySet()
+                    .forEach(offsets -> confirmations.put(offsets, new Confirmation(batchCount, counts)));
             pendingGaps.clear();
         }
     }
@@ -47,6 +57,7 @@ final class SourceGaps {
     /** At this point, every source without a {@link Progress} had offset 0. */
     private UnknownCounts initialCounts = counts;
 
+    private long batchCount;
     private boolean hasLoss;
 
     void addUnknownEntry(Outcome outcome) {
@@ -67,6 +78,7 @@ final class SourceGaps {
 
     void addBatch(StoredBatch batch, Outcome outcome) {
         hasLoss |= outcome != Outcome.INTACT;
+        batchCount++;
         batch.getSourceUpdate().getSourcesList().forEach(source -> setOffset(source.getName(), source.getOffset()));
         batch.getSourceUpdate().getRemovedNamesList().forEach(name -> setOffset(name, 0));
         SourceRange range = batch.getSource();
@@ -74,6 +86,9 @@ final class SourceGaps {
             return;
         }
         Progress progress = getProgress(range.getName());
+        if (range.getStartOffset() == 0) {
+            progress.startBatchCount = batchCount;
+        }
         if (progress.countsAtEnd.lostCount() < counts.lostCount() && progress.endOffset < range.getStartOffset()) {
             progress.pendingGaps.put(
                     Range.closedOpen(progress.endOffset, range.getStartOffset()),
@@ -98,20 +113,22 @@ final class SourceGaps {
         return findings;
     }
 
-    /** Omits the offsets for which {@code position} has a gap already, because an earlier or interrupted repair has found them. */
+    /** Omits the losses for which {@code position} has a gap already, because an earlier or interrupted repair has found them. */
     List<ReplayGap> listNewReplayGaps(PartitionHeader position) {
-        List<ReplayGap> storedGaps = position.getSourceOffsetsList().stream()
-                .map(source -> ReplayGap.parseName(source.getName()))
-                .flatMap(Optional::stream)
-                .toList();
         List<ReplayGap> newGaps = new ArrayList<>();
         progressByName.forEach((name, progress) -> {
             if (name.startsWith(ReplayGap.SOURCE_PREFIX)) {
                 RangeMap<Long, Outcome> gaps = TreeRangeMap.create();
                 gaps.putAll(progress.gaps);
-                storedGaps.stream()
-                        .filter(gap -> gap.parentName().equals(name) && gap.startOffset() < gap.endOffset())
-                        .forEach(gap -> gaps.remove(Range.closedOpen(gap.startOffset(), gap.endOffset())));
+                for (SourceOffset source : position.getSourceOffsetsList()) {
+                    ReplayGap.parseName(source.getName())
+                            .filter(gap -> gap.parentName().equals(name) && gap.startOffset() < gap.endOffset())
+                            .ifPresent(gap -> progress.confirmations
+                                    .subRangeMap(Range.closedOpen(gap.startOffset(), gap.endOffset()))
+                                    .asMapOfRanges()
+                                    .forEach((offsets, confirmation) ->
+                                            subtractStoredGap(gaps, offsets, confirmation, source)));
+                }
                 gaps.asMapOfRanges()
                         .forEach((offsets, outcome) -> newGaps.add(new ReplayGap(
                                 name, offsets.lowerEndpoint(), offsets.upperEndpoint(), outcome == Outcome.UNCERTAIN)));
@@ -120,11 +137,29 @@ final class SourceGaps {
         return newGaps;
     }
 
+    /**
+     * A replay starts a gap only after the batch that has passed it. So one that started before {@code confirmation} belongs to an
+     * earlier loss of the same offsets, after which its parent was rewound.
+     */
+    private void subtractStoredGap(
+            RangeMap<Long, Outcome> gaps, Range<Long> offsets, Confirmation confirmation, SourceOffset storedGap) {
+        Progress progress = progressByName.getOrDefault(storedGap.getName(), new Progress(initialCounts));
+        if (Math.max(storedGap.getOffset(), progress.endOffset) == 0
+                || progress.startBatchCount > confirmation.batchCount()) {
+            gaps.remove(offsets);
+        } else if (progress.startBatchCount < 0 && !counts.equals(confirmation.counts())) {
+            // It may have started in a later unknown entry.
+            List.copyOf(gaps.subRangeMap(offsets).asMapOfRanges().keySet())
+                    .forEach(remaining -> gaps.put(remaining, Outcome.UNCERTAIN));
+        }
+    }
+
     /** The records from {@code offset} on are read again. */
     private void setOffset(String name, long offset) {
         Progress progress = getProgress(name);
         progress.confirmGaps();
         progress.gaps.remove(Range.atLeast(offset));
+        progress.startBatchCount = batchCount;
         progress.endOffset = offset;
         progress.countsAtEnd = counts;
     }

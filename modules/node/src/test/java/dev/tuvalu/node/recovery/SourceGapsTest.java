@@ -8,9 +8,14 @@ import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.ingest.deduplication.FingerprintEditor.Outcome;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceGapsTest {
+    private static final String STORED_GAP = new ReplayGap("replay/a", 0, 20, false).formatName(4, Set.of());
+
     private final SourceGaps gaps = new SourceGaps();
 
     @Test
@@ -69,13 +74,40 @@ class SourceGapsTest {
                 .containsExactly(new ReplayGap("replay/a", 10, 30, false));
     }
 
-    @Test
-    void omitsTheGapOfAnEarlierRepair() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5})
+    void omitsTheGapOfAnEarlierRepair(long gapOffset) {
+        gaps.addUnknownEntry(Outcome.UNTRAINED);
+        addBatch("replay/a", 30, 40);
+        if (gapOffset > 0) {
+            addBatch(STORED_GAP, 0, gapOffset);
+        }
+
+        assertThat(gaps.listNewReplayGaps(createHeader(STORED_GAP, gapOffset)))
+                .containsExactly(new ReplayGap("replay/a", 20, 30, false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsOffsetsThatAreLostAgainAfterTheirGapWasFinished(boolean isStartLogged) {
+        if (isStartLogged) {
+            addBatch(STORED_GAP, 0, 20);
+        }
         gaps.addUnknownEntry(Outcome.UNTRAINED);
         addBatch("replay/a", 30, 40);
 
-        assertThat(gaps.listNewReplayGaps(createHeader(new ReplayGap("replay/a", 0, 20, false).formatName(4), 5)))
-                .containsExactly(new ReplayGap("replay/a", 20, 30, false));
+        assertThat(gaps.listNewReplayGaps(createHeader(STORED_GAP, isStartLogged ? 0 : 20)))
+                .containsExactly(new ReplayGap("replay/a", 0, 30, false));
+    }
+
+    @Test
+    void gapIsUncertainIfAnUnknownEntryMayHaveTrainedItsEvents() {
+        gaps.addUnknownEntry(Outcome.UNTRAINED);
+        addBatch("replay/a", 30, 40);
+        gaps.addUnknownEntry(Outcome.UNTRAINED);
+
+        assertThat(gaps.listNewReplayGaps(createHeader(STORED_GAP, 20)))
+                .containsExactly(new ReplayGap("replay/a", 0, 20, true), new ReplayGap("replay/a", 20, 30, false));
     }
 
     @Test
