@@ -67,7 +67,7 @@ class FeaturesIT {
 
     @Test
     void theClientGetsTheSameScoresFromEveryReplica() throws IOException {
-        ScoreRequestBuilder request = new ScoreRequestBuilder(List.of("clip", "author", "category", "tags"))
+        ScoreRequestBuilder request = new ScoreRequestBuilder(List.of("clip", "author", "category", "tags", "duration"))
                 .addRequestValues(new FeatureValues()
                         .setStringIds("user", "tuva")
                         .setIds("hour", 19)
@@ -76,7 +76,8 @@ class FeaturesIT {
                         .setIds("clip", 904)
                         .setIds("author", 31)
                         .setIds("category", 6)
-                        .setStringIds("tags", "pasta"))
+                        .setStringIds("tags", "pasta")
+                        .setNumber("duration", 12.5))
                 .addCandidate(new FeatureValues().setIds("clip", 905).setIds("category", 2));
         try (TuvaluClient client = cluster.connectClient()) {
             request.setMinToken(client.createBarrier().join().getToken(), Duration.ofSeconds(30));
@@ -103,6 +104,14 @@ class FeaturesIT {
         assertThat(cluster.readRows("trainer-0", "author", List.of(31L, 0L)).getEventCountsList())
                 .containsExactly(2L, 0L);
         cluster.runCommand("verify").assertSuccess();
+    }
+
+    @Test
+    void aNumberCountsInTheTwoRowsAroundIt() throws IOException {
+        // 9 and 14.5 lie between 7 and 15, and 40 between 31 and 63.
+        assertThat(cluster.readRows("trainer-0", "duration", List.of(2L, 3L, 4L, 5L, 6L, 7L))
+                        .getEventCountsList())
+                .containsExactly(0L, 2L, 2L, 1L, 1L, 0L);
     }
 
     @Test

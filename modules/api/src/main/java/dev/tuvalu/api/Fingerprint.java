@@ -53,7 +53,7 @@ public record Fingerprint(long high, long low) {
     private static final byte SOURCE_TAG = 65;
     private static final byte SOURCE_UPDATE_TAG = 66;
 
-    /** Hashes a batch whose actions are valid indexes into action_names. A string ID counts as its hash. */
+    /** Hashes a batch whose actions are valid indexes into action_names. A string ID counts as its hash, and a number as its {@link NumericValues}. */
     public static Fingerprint compute(SendEventsRequest request) {
         if (request.hasSource()) {
             return computeForSource(request.getSource().getName());
@@ -101,10 +101,10 @@ public record Fingerprint(long high, long low) {
         return new Fingerprint(hash.getLong(Long.BYTES), hash.getLong(0));
     }
 
-    /** Returns the columns that have IDs, by ascending feature name and without string_ids. */
+    /** Returns the columns that have IDs, by ascending feature name and with ids only. */
     static List<Column> sortColumns(SendEventsRequest request) {
         return request.getColumnsList().stream()
-                .map(StringIds::hashColumn)
+                .map(IdColumns::convertToIds)
                 .filter(column -> column.getIdsCount() > 0)
                 .sorted(Comparator.comparing(Column::getFeature))
                 .toList();

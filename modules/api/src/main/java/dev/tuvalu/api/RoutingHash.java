@@ -28,7 +28,7 @@ import java.util.List;
  * </pre>
  *
  * {@code low} is the first 8 bytes of the result and {@code high} the last 8, both little-endian. A column without IDs
- * counts as absent, and a string ID as its hash. For a batch with a source, the only field is the string of its name.
+ * counts as absent, a string ID as its hash, and a number as its {@link NumericValues}. For a batch with a source, the only field is the string of its name.
  */
 public record RoutingHash(long high, long low) {
     private static final HashFunction HASH_FUNCTION = Hashing.murmur3_128();

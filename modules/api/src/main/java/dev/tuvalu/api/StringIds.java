@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
-import dev.tuvalu.api.v1.Column;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,16 +21,6 @@ public final class StringIds {
 
     public static List<Long> hashIds(List<String> ids) {
         return Longs.asList(ids.stream().mapToLong(StringIds::hashId).toArray());
-    }
-
-    /** Returns an equivalent column without string_ids. */
-    public static Column hashColumn(Column column) {
-        return column.getStringIdsCount() == 0
-                ? column
-                : column.toBuilder()
-                        .clearStringIds()
-                        .addAllIds(hashIds(column.getStringIdsList()))
-                        .build();
     }
 
     /** Throws {@code INVALID_ARGUMENT} for a string that UTF-8 would encode like another one. */

@@ -71,7 +71,9 @@ final class EvaluateCommand extends Subcommand {
                 PredictionWriter predictions = predictionsFile == null
                         ? null
                         : new PredictionWriter(predictionsFile, schema.objectives(), evaluator::computeScores)) {
-            qualities = evaluateEvents(evaluator, history, predictions, actionKinds);
+            var quantities = new QuantityDetector(schema);
+            qualities = evaluateEvents(evaluator, history, predictions, actionKinds, quantities);
+            quantities.listNotices().forEach(input::printNotice);
             summary = history.getSummary();
         }
         printResult(schema.objectives(), qualities, summary);
@@ -93,7 +95,8 @@ final class EvaluateCommand extends Subcommand {
             Evaluator evaluator,
             SortedEvents history,
             @Nullable PredictionWriter predictions,
-            List<ActionKind> actionKinds)
+            List<ActionKind> actionKinds,
+            QuantityDetector quantities)
             throws IOException {
         if (predictions != null) {
             evaluator.setRecorder(predictions);
@@ -114,6 +117,7 @@ final class EvaluateCommand extends Subcommand {
             }
             EventBatch batch = evaluator.startEvent(timestampMillis);
             event.addToBatch(batch);
+            quantities.addLastEvent(batch);
             int actionIndex = event.getOutcome().actionIndex();
             if (actionIndex >= 0) {
                 batch.getEventLabels().setActionKind(batch.getSize() - 1, actionKinds.get(actionIndex));

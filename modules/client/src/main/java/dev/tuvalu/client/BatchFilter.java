@@ -59,6 +59,8 @@ final class BatchFilter {
                 }
                 if (column.getStringIdsCount() > 0) {
                     selected.addAllStringIds(column.getStringIdsList().subList(startIndex, endIndex));
+                } else if (column.getNumbersCount() > 0) {
+                    selected.addAllNumbers(column.getNumbersList().subList(startIndex, endIndex));
                 } else {
                     selected.addAllIds(column.getIdsList().subList(startIndex, endIndex));
                 }

@@ -38,7 +38,9 @@ final class ColumnsBuilder {
         for (Column.Builder column : columns) {
             Column value = values.getColumn(column.getFeature());
             addIdCount(
-                    column.addAllIds(value.getIdsList()).addAllStringIds(value.getStringIdsList()),
+                    column.addAllIds(value.getIdsList())
+                            .addAllStringIds(value.getStringIdsList())
+                            .addAllNumbers(value.getNumbersList()),
                     IdColumns.countIds(value));
         }
         rowCount++;

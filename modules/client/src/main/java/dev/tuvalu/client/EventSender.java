@@ -40,6 +40,7 @@ public final class EventSender implements AutoCloseable {
     private final List<String> features;
     private final Topology topology;
     private final int maxStringIdsPerEvent;
+    private final boolean hasNumbers;
     private final int maxBatchEvents;
     private final long lingerNanos;
     private final Set<Batch> unacknowledged = ConcurrentHashMap.newKeySet();
@@ -62,6 +63,8 @@ public final class EventSender implements AutoCloseable {
                 .filter(feature -> feature.getStringIds() && features.contains(feature.getName()))
                 .mapToInt(feature -> Math.max(1, feature.getMaxIds()))
                 .sum();
+        hasNumbers = topology.getFeaturesList().stream()
+                .anyMatch(feature -> feature.getNumeric() && features.contains(feature.getName()));
         // The longest string IDs may fill half of a message.
         int maxMessageEvents =
                 Limits.MAX_REQUEST_BYTES / 2 / Math.max(1, maxStringIdsPerEvent * Limits.MAX_STRING_ID_BYTES);
@@ -78,6 +81,7 @@ public final class EventSender implements AutoCloseable {
     public CompletableFuture<Token> sendEvent(String action, long... ids) {
         checkAction(action);
         checkArgument(maxStringIdsPerEvent == 0, "A feature has string IDs; expected a LabeledEvent");
+        checkArgument(!hasNumbers, "A feature has type = number; expected a LabeledEvent");
         return addToBatch(action, events -> events.addEvent(action, ids));
     }
 
@@ -176,6 +180,11 @@ public final class EventSender implements AutoCloseable {
                 idCount,
                 minIdCount,
                 maxIdCount);
+        checkArgument(
+                value.getNumbersCount() == (feature.getNumeric() ? idCount : 0),
+                "%s has a value of the wrong type; expected %s",
+                feature.getName(),
+                feature.getNumeric() ? "a number" : "IDs");
         checkArgument(
                 value.getStringIdsCount() == (feature.getStringIds() ? idCount : 0),
                 "%s has IDs of the wrong type; expected %s",

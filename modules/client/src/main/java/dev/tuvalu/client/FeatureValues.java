@@ -1,5 +1,7 @@
 package dev.tuvalu.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.tuvalu.api.StringIds;
@@ -39,6 +41,16 @@ public final class FeatureValues {
                         .setFeature(feature)
                         .addAllStringIds(List.of(ids))
                         .build());
+        return this;
+    }
+
+    /** Sets the value of a feature with {@code type = number}, which must be finite. */
+    @CanIgnoreReturnValue
+    public FeatureValues setNumber(String feature, double number) {
+        checkArgument(Double.isFinite(number), "%s is %s; expected a finite number", feature, number);
+        columns.put(
+                feature,
+                Column.newBuilder().setFeature(feature).addNumbers(number).build());
         return this;
     }
 

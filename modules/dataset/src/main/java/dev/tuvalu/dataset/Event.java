@@ -85,7 +85,7 @@ public final class Event {
         return rowNumber;
     }
 
-    /** Returns the IDs, feature by feature. The caller must not modify the array. */
+    /** Returns the IDs, feature by feature, with each number as its {@code NumericValues}. The caller must not modify the array. */
     public long[] getIds() {
         return ids;
     }

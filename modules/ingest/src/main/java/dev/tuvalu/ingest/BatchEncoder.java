@@ -10,7 +10,6 @@ import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.RoutingHash;
-import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.LabelColumn;
@@ -79,12 +78,12 @@ public final class BatchEncoder {
         return new Fingerprint(batch.getFingerprintHigh(), batch.getFingerprintLow());
     }
 
-    /** Returns the columns by feature ID, without string_ids, and with an empty one for an omitted feature. */
+    /** Returns the columns by feature ID, with ids only, and with an empty one for an omitted feature. */
     private static Column[] sortColumns(Schema schema, SendEventsRequest request) {
         var columns = new Column[schema.getFeatureCount()];
         Arrays.fill(columns, Column.getDefaultInstance());
         request.getColumnsList()
-                .forEach(column -> columns[schema.findFeature(column.getFeature())] = StringIds.hashColumn(column));
+                .forEach(column -> columns[schema.findFeature(column.getFeature())] = IdColumns.convertToIds(column));
         return columns;
     }
 

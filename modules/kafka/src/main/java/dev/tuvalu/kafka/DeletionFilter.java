@@ -23,12 +23,12 @@ record DeletionFilter(Schema schema, DeletionSet deletions) {
                         DeadLetterId.findOriginalTimestamp(record).orElse(Long.MAX_VALUE)));
     }
 
-    /** Omits each record with a deleted ID outside a list. */
+    /** Omits each record with a deleted ID outside a list. The rows of a number belong to no record. */
     List<ConsumerRecord<byte[], byte[]>> selectRetainedRecords(
             SendEventsRequest events, List<ConsumerRecord<byte[], byte[]>> records) {
         var dropped = new BitSet();
         for (Column column : events.getColumnsList()) {
-            if (!isList(column)) {
+            if (!isList(column) && column.getNumbersCount() == 0) {
                 findEventsByDeletedIndex(column, records).values().forEach(dropped::set);
             }
         }

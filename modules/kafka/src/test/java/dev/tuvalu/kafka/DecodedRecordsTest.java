@@ -63,6 +63,22 @@ class DecodedRecordsTest {
     }
 
     @Test
+    void keepsTheEventOfANumberWhoseRowWasDeleted() {
+        schema = Schema.fromConfig(ConfigFactory.parseString(
+                        "model.features = [history, clip], features { history.type = number, clip.id_type = string }")
+                .withFallback(ConfigFactory.load()));
+        var deletion =
+                DeleteRowsRequest.newBuilder().setFeature("history").addIds(0).build();
+        deletions = DeletionSet.fromKeys(
+                schema, RowOperations.createDeletion(schema, deletion).getDeletedKeys(), 100);
+
+        DecodedRecords decoded =
+                decodeRecords(false, List.of(createRecord(99, "0", "a"), createRecord(99, "-2.5", "b")));
+
+        assertThat(decoded.request().getColumns(0).getNumbersList()).containsExactly(0.0, -2.5);
+    }
+
+    @Test
     void refusesARecordThatIsOlderThanTheTruncatedDeletions() {
         deletions = DeletionSet.fromRecord(
                 deletions.toRecord().toBuilder().setTruncatedTimestamp(50).build());

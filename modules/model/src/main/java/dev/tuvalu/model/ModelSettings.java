@@ -76,10 +76,11 @@ public record ModelSettings(
                         .collect(ImmutableList.toImmutableList()));
     }
 
-    /** Returns the first responsive feature of {@code side}, or -1. */
+    /** Returns the first responsive ID feature of {@code side}, or -1. */
     public int findResponsiveFeature(Schema schema, Schema.Side side) {
         return IntStream.range(0, features.size())
                 .filter(feature -> schema.getFeature(feature).side() == side
+                        && !schema.getFeature(feature).isNumeric()
                         && features.get(feature).responsive())
                 .findFirst()
                 .orElse(-1);

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Configuration {
 
     private static final ImmutableSet<String> FEATURE_KEYS = ImmutableSet.<String>builder()
-            .add("side", "optional", "max_ids", "table", "id_type", "responsive")
+            .add("side", "type", "optional", "max_ids", "table", "id_type", "responsive")
             .addAll(TableKeys.NAMES)
             .build();
 

@@ -21,7 +21,7 @@ import java.util.TreeMap;
 /**
  * The settings that a cluster's stored data depends on, in the form of {@link FixedSettings}.
  *
- * <p>Version 2 has the objectives, and each feature's ID and definition. Version 1 has only each feature's side: its ID
+ * <p>Version 2 has the objectives, and each feature's ID and definition, in which an absent type is {@code id}. Version 1 has only each feature's side: its ID
  * is its index in {@code model.features}, and its value is one required integer with a table of its own.
  */
 public final class StoredSchema {
@@ -63,8 +63,10 @@ public final class StoredSchema {
                             feature.side(),
                             "table",
                             schema.getFeature(feature.table()).name(),
+                            "type",
+                            feature.isNumeric() ? "number" : "id",
                             "id_type",
-                            feature.idType(),
+                            feature.hasStringIds() ? Schema.IdType.STRING : Schema.IdType.INTEGER,
                             "optional",
                             feature.optional(),
                             "max_ids",
@@ -93,11 +95,12 @@ public final class StoredSchema {
                 version,
                 FORMAT_VERSION);
         var values = new HashMap<>(stored.getValuesMap());
+        List<String> names = Splitter.on(CharMatcher.anyOf("[,]"))
+                .omitEmptyStrings()
+                .splitToList(stored.getValuesOrThrow("model.features"));
+        names.forEach(name -> values.putIfAbsent("features." + name + ".type", "id"));
         if (version == 1) {
             values.put("model.objectives", "[]");
-            List<String> names = Splitter.on(CharMatcher.anyOf("[,]"))
-                    .omitEmptyStrings()
-                    .splitToList(stored.getValuesOrThrow("model.features"));
             for (String name : names) {
                 putFeatureValues(
                         values,

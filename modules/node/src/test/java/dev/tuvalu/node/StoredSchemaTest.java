@@ -50,6 +50,7 @@ class StoredSchemaTest {
                 "features.author.max_ids | 3 | 0",
                 "features.author.table | clip | author",
                 "features.author.id_type | string | integer",
+                "features.author.type | number | id",
                 "features.author.side | request | candidate"
             })
     void refusesChangedDefinitionInEveryVersion(String key, String value, String storedValue) {

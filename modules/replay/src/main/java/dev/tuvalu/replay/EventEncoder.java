@@ -1,6 +1,7 @@
 package dev.tuvalu.replay;
 
 import dev.tuvalu.api.EventOutcomes;
+import dev.tuvalu.api.NumericValues;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.dataset.Event;
@@ -20,6 +21,7 @@ final class EventEncoder {
         for (int feature = 0; feature < schema.features().size(); feature++) {
             Column.Builder column = Column.newBuilder()
                     .setFeature(schema.features().get(feature).getName());
+            boolean isNumeric = schema.features().get(feature).getNumeric();
             boolean hasSingleIds = true;
             for (int index = 0; index < events.size(); index++) {
                 Event event = events.get(index);
@@ -27,7 +29,12 @@ final class EventEncoder {
                 hasSingleIds &= idCount == 1;
                 column.addIdCounts(idCount);
                 for (int count = 0; count < idCount; count++) {
-                    column.addIds(event.getIds()[nextIdIndexes[index]++]);
+                    long id = event.getIds()[nextIdIndexes[index]++];
+                    if (isNumeric) {
+                        column.addNumbers(NumericValues.decodeNumber(id));
+                    } else {
+                        column.addIds(id);
+                    }
                 }
             }
             batch.addColumns(hasSingleIds ? column.clearIdCounts() : column);

@@ -44,6 +44,7 @@ record ReplayIdentity(
         List<Topology.Feature> features = history.getSchema().features().subList(0, featureCount);
         int userFeature = IntStream.range(0, featureCount)
                 .filter(index -> features.get(index).getRequestSide()
+                        && !features.get(index).getNumeric()
                         && features.get(index).getMaxIds() == 0)
                 .findFirst()
                 .orElse(-1);

@@ -22,6 +22,7 @@ record ColumnValidator(Schema schema) {
             if (sorted[feature] != null) {
                 throw createColumnError(schema.getFeature(feature), "is repeated");
             }
+            validateNumbers(schema.getFeature(feature), column);
             validateStringIds(feature, column.getIdsCount(), column.getStringIdsList());
             sorted[feature] = column;
         }
@@ -51,7 +52,7 @@ record ColumnValidator(Schema schema) {
                     "has %d %s; expected %d, one per %s"
                             .formatted(
                                     valueCount,
-                                    column.getIdCountsCount() > 0 ? "id_counts" : "IDs",
+                                    column.getIdCountsCount() > 0 ? "id_counts" : describeUnit(feature),
                                     elementCount,
                                     elementName));
         }
@@ -63,8 +64,8 @@ record ColumnValidator(Schema schema) {
         if (!isValidIdCount(feature, IdColumns.countIds(column))) {
             throw createColumnError(
                     feature,
-                    "has %d IDs; expected %s, as it is a request-side feature"
-                            .formatted(IdColumns.countIds(column), describeIdCounts(feature)));
+                    "has %d %s; expected %s, as it is a request-side feature"
+                            .formatted(IdColumns.countIds(column), describeUnit(feature), describeIdCounts(feature)));
         }
         if (column.getIdCountsCount() > 0) {
             validateValues(feature, column, 1, "request");
@@ -86,7 +87,25 @@ record ColumnValidator(Schema schema) {
         if (column.getIdCountsCount() > 0 && sum != IdColumns.countIds(column)) {
             throw createColumnError(
                     feature,
-                    "has %d IDs; expected %d, the sum of id_counts".formatted(IdColumns.countIds(column), sum));
+                    "has %d %s; expected %d, the sum of id_counts"
+                            .formatted(IdColumns.countIds(column), describeUnit(feature), sum));
+        }
+    }
+
+    private static void validateNumbers(Schema.Feature feature, Column column) {
+        if (column.getNumbersCount() != (feature.isNumeric() ? IdColumns.countIds(column) : 0)) {
+            throw createColumnError(
+                    feature,
+                    feature.isNumeric()
+                            ? "has type = number; expected numbers instead of IDs"
+                            : "has type = id; expected IDs instead of numbers");
+        }
+        for (int index = 0; index < column.getNumbersCount(); index++) {
+            if (!Double.isFinite(column.getNumbers(index))) {
+                throw createInvalidArgument(
+                        "%s.numbers[%d]".formatted(feature.name(), index),
+                        "is %s; expected a finite number".formatted(column.getNumbers(index)));
+            }
         }
     }
 
@@ -122,6 +141,10 @@ record ColumnValidator(Schema schema) {
 
     private static boolean isValidIdCount(Schema.Feature feature, int count) {
         return count >= (feature.hasVariableIdCount() ? 0 : 1) && count <= feature.getMaxIdCount();
+    }
+
+    private static String describeUnit(Schema.Feature feature) {
+        return feature.isNumeric() ? "numbers" : "IDs";
     }
 
     private static String describeIdCounts(Schema.Feature feature) {

@@ -44,7 +44,11 @@ final class JsonColumn {
 
     /** Strings are hashed at once, so that a decoded request is as small as one with integers. */
     private void readId(JsonReader reader) throws IOException {
-        column.addIds(feature.hasStringIds() ? StringIds.hashId(reader.readStringId()) : reader.readUnsignedLong());
+        switch (feature.idType()) {
+            case INTEGER -> column.addIds(reader.readUnsignedLong());
+            case STRING -> column.addIds(StringIds.hashId(reader.readStringId()));
+            case NUMBER -> column.addNumbers(reader.readFiniteNumber());
+        }
     }
 
     private void padIdCounts(int objectCount) {

@@ -175,6 +175,14 @@ public final class JsonReader {
         return count;
     }
 
+    double readFiniteNumber() throws IOException {
+        double number = parser.currentToken().isNumeric() ? parser.getDoubleValue() : Double.NaN;
+        if (!Double.isFinite(number)) {
+            throw createTypeError("a finite number");
+        }
+        return number;
+    }
+
     /** An integer stands for its decimal digits. */
     String readStringId() throws IOException {
         if (parser.currentToken() != JsonToken.VALUE_NUMBER_INT) {

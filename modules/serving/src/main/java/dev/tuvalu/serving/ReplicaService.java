@@ -1,7 +1,7 @@
 package dev.tuvalu.serving;
 
+import com.google.common.primitives.Longs;
 import dev.tuvalu.api.IdColumns;
-import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.ObjectiveScores;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -100,7 +100,19 @@ public final class ReplicaService implements ScoringService {
         ColumnDeduplicator deduplicator = scratches.get().deduplicator;
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
             Schema.Feature definition = schema.getFeature(feature);
-            Column column = StringIds.hashColumn(findColumn(request, definition));
+            Column column = IdColumns.convertToIds(findColumn(request, definition));
+            if (definition.isNumeric()) {
+                rowIndexes.addNumbers(
+                        feature,
+                        Longs.toArray(column.getIdsList()),
+                        computeIdStarts(column, definition.side(), candidateCount),
+                        definition.side() == Schema.Side.REQUEST ? 1 : candidateCount,
+                        id -> {
+                            keys.add(definition.table(), id);
+                            return keys.getSize() - 1;
+                        });
+                continue;
+            }
             int offset = rowIndexes.addFeature(
                     feature,
                     column.getIdsCount(),

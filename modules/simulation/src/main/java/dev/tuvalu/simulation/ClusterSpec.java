@@ -51,11 +51,12 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, i
                 drawOverride(random, "serving.active_rows", "0", "10", "40", "100", "auto"));
         if (random.nextInt(3) == 0) {
             spec = spec.withOverrides(
-                    "model.features=[history,user,clip,tags]",
+                    "model.features=[history,user,clip,tags,duration]",
                     "model.objectives=[finish,like,share]",
                     "features.history={side=request,table=clip,max_ids=6}",
                     "features.user.optional=true",
-                    "features.tags={id_type=string,max_ids=3}");
+                    "features.tags={id_type=string,max_ids=3}",
+                    "features.duration={type=number,optional=true}");
         }
         if (random.nextInt(4) == 0) {
             // The low catch_up.donor_rate scales with the shards, which reach 485 KB each. At 16 KiB/s,

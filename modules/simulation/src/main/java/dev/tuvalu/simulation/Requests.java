@@ -119,6 +119,10 @@ public final class Requests {
 
     private static Column.Builder createColumn(Schema.Feature feature, List<Long> ids) {
         Column.Builder column = Column.newBuilder().setFeature(feature.name());
+        if (feature.isNumeric()) {
+            // These have both signs, and some are knots.
+            return column.addAllNumbers(Lists.transform(ids, id -> 2.5 * id * id - 3));
+        }
         return feature.hasStringIds()
                 ? column.addAllStringIds(Lists.transform(ids, id -> "id-" + id))
                 : column.addAllIds(ids);

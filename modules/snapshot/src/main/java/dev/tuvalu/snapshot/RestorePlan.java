@@ -102,6 +102,8 @@ public final class RestorePlan {
         Schema.Feature targetFeature = target.getFeature(id);
         String prefix = "features." + feature.name();
         checkEqual(prefix + ".side", feature.side(), targetFeature.side());
+        checkEqual(
+                prefix + ".type", feature.isNumeric() ? "number" : "id", targetFeature.isNumeric() ? "number" : "id");
         checkEqual(prefix + ".id_type", feature.idType(), targetFeature.idType());
         checkEqual(
                 prefix + ".table",

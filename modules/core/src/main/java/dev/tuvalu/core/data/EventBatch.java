@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A growable columnar list of labeled events. A feature's column holds the IDs of all events, one after the other. */
+/** A growable columnar list of labeled events. A feature's column holds the IDs of all events, one after the other. A number is its {@code NumericValues}. */
 public final class EventBatch {
     private final long[][] columns;
     private final int[] columnSizes;

@@ -31,7 +31,9 @@ public record Schema(
 
     public enum IdType {
         INTEGER,
-        STRING
+        STRING,
+        /** The value is a number, which selects up to two rows. Those have integer IDs. */
+        NUMBER
     }
 
     /**
@@ -56,8 +58,17 @@ public record Schema(
             return idType == IdType.STRING;
         }
 
+        public boolean isNumeric() {
+            return idType == IdType.NUMBER;
+        }
+
         public int getMaxIdCount() {
             return Math.max(1, maxIds);
+        }
+
+        /** Returns the most rows that one value selects. */
+        public int getMaxRowCount() {
+            return isNumeric() ? 2 : getMaxIdCount();
         }
     }
 
@@ -76,7 +87,7 @@ public record Schema(
                                 feature.getRequestSide() ? Side.REQUEST : Side.CANDIDATE,
                                 Duration.ZERO,
                                 names.indexOf(feature.getTable().isEmpty() ? feature.getName() : feature.getTable()),
-                                feature.getStringIds() ? IdType.STRING : IdType.INTEGER,
+                                getIdType(feature),
                                 feature.getOptional(),
                                 feature.getMaxIds()))
                         .collect(ImmutableList.toImmutableList()),
@@ -85,6 +96,13 @@ public record Schema(
                 topology.getDimension(),
                 topology.getShardCount(),
                 topology.getPartitionLeadersCount());
+    }
+
+    private static IdType getIdType(Topology.Feature feature) {
+        if (feature.getNumeric()) {
+            return IdType.NUMBER;
+        }
+        return feature.getStringIds() ? IdType.STRING : IdType.INTEGER;
     }
 
     public int getFeatureCount() {
@@ -147,6 +165,7 @@ public record Schema(
                     .setOptional(feature.optional())
                     .setMaxIds(feature.maxIds())
                     .setStringIds(feature.hasStringIds())
+                    .setNumeric(feature.isNumeric())
                     .setTable(table.equals(feature.name()) ? "" : table));
         }
         return topology;
@@ -163,8 +182,9 @@ public record Schema(
         return 0;
     }
 
+    /** Returns the most row IDs of one event, of which a number has two. */
     public int getMaxIdsPerEvent() {
-        return features.stream().mapToInt(Feature::getMaxIdCount).sum();
+        return features.stream().mapToInt(Feature::getMaxRowCount).sum();
     }
 
     /** Returns the number of the shard that holds the dense network: one past the last sparse shard. */

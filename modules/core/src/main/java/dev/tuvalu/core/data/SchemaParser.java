@@ -21,7 +21,7 @@ import java.util.Set;
 
 /** Reads and validates the configuration keys of a {@link Schema}. */
 public final class SchemaParser {
-    private static final int MAX_FEATURE_COUNT = 32;
+    private static final int MAX_FEATURE_COUNT = 64;
     private static final int MAX_DIMENSION = 256;
     private static final int MAX_SHARD_COUNT = 1024;
     private static final int MAX_PARTITION_COUNT = 256;
@@ -36,6 +36,11 @@ public final class SchemaParser {
     /** Column names of an event file, in which features and objectives are columns too. */
     private static final ImmutableSet<String> RESERVED_OBJECTIVE_NAMES =
             ImmutableSet.of("action", "labels", "weight", "timestamp", "timestamp_ms");
+
+    private enum ValueType {
+        ID,
+        NUMBER
+    }
 
     private SchemaParser() {}
 
@@ -88,9 +93,34 @@ public final class SchemaParser {
                 readChoice(feature, name, "side", Side.values()),
                 ttl,
                 featureNames.indexOf(tableName),
-                readChoice(table, tableName, "id_type", IdType.values()),
+                readIdType(feature, name, table, tableName),
                 feature.getBoolean("optional"),
                 feature.getInt("max_ids"));
+    }
+
+    private static IdType readIdType(Config feature, String name, Config table, String tableName) {
+        IdType idType = readChoice(table, tableName, "id_type", new IdType[] {IdType.INTEGER, IdType.STRING});
+        ValueType type = readChoice(feature, name, "type", ValueType.values());
+        checkArgument(
+                type == readChoice(table, tableName, "type", ValueType.values()),
+                "features.%s.type is %s; expected %s, as in its table %s",
+                name,
+                feature.getString("type"),
+                table.getString("type"),
+                tableName);
+        if (type == ValueType.ID) {
+            return idType;
+        }
+        checkArgument(
+                feature.getInt("max_ids") == 0,
+                "features.%s.max_ids is %s; expected 0, because its type is number",
+                name,
+                feature.getInt("max_ids"));
+        checkArgument(
+                idType == IdType.INTEGER,
+                "features.%s has id_type = string and type = number; expected one of the two",
+                tableName);
+        return IdType.NUMBER;
     }
 
     private static String readTableName(Config config, String name) {

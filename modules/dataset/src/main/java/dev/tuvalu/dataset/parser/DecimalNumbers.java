@@ -1,5 +1,7 @@
 package dev.tuvalu.dataset.parser;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Doubles;
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
 
@@ -9,6 +11,8 @@ public final class DecimalNumbers {
     private static final Pattern DECIMAL = Pattern.compile("[+-]?\\d{1,30}(\\.\\d{0,30})?([eE][+-]?\\d{1,3})?");
 
     private static final Pattern THOUSANDS_GROUP = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.\\d{3}");
+    private static final CharMatcher DECIMAL_CHARACTERS =
+            CharMatcher.anyOf("0123456789+-.eE").precomputed();
     private static final int MAX_SAFE_DIGIT_COUNT = 18;
     private static final BigDecimal MAX_EXACT_DOUBLE = BigDecimal.valueOf((1L << 53) - 1);
     private static final String NOT_AN_ID = "is not an integer from -2^63 to 2^64-1";
@@ -40,6 +44,20 @@ public final class DecimalNumbers {
             throw new IllegalArgumentException(NOT_AN_ID, error);
         }
         throw new IllegalArgumentException(NOT_AN_ID);
+    }
+
+    /** Returns the nearest double of a decimal number. */
+    static double parseFiniteNumber(String text) {
+        long shortInteger = parseShortInteger(text);
+        if (shortInteger >= 0) {
+            return (double) shortInteger;
+        }
+        // The library also accepts Java's literals, such as 0x1p3 and 2d.
+        Double number = DECIMAL_CHARACTERS.matchesAllOf(text) ? Doubles.tryParse(text) : null;
+        if (number == null || !Double.isFinite(number)) {
+            throw new IllegalArgumentException("is not a finite number");
+        }
+        return number;
     }
 
     public static boolean isNumber(String text) {

@@ -90,6 +90,7 @@ public final class EventParser implements RecordType {
                         options,
                         notices))
                 .toList();
+        idParsers.stream().filter(IdParser::isNumeric).forEach(parser -> columns.markAsNumeric(parser.getColumn()));
         hasVariableIdCounts = idParsers.stream().anyMatch(IdParser::hasVariableIdCount);
         for (String objective : schema.objectives()) {
             columns.addLabelColumn(objective, addOutcomeColumn(objective, columnNames));

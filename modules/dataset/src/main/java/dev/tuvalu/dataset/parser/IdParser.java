@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.ImmutableLongArray;
 import dev.tuvalu.api.ErrorMessages;
+import dev.tuvalu.api.NumericValues;
 import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.dataset.InputOptions;
@@ -18,7 +19,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Converts one feature's column to IDs. An {@link IllegalArgumentException} completes a sentence about the value. */
+/** Converts one feature's column to IDs, or to {@link NumericValues}. An {@link IllegalArgumentException} completes a sentence about the value. */
 public final class IdParser {
     /** What R, pandas, databases and spreadsheets write for a missing value. */
     public static final ImmutableSet<String> NULL_MARKERS =
@@ -53,6 +54,10 @@ public final class IdParser {
 
     public int getColumn() {
         return column;
+    }
+
+    boolean isNumeric() {
+        return feature.getNumeric();
     }
 
     boolean hasVariableIdCount() {
@@ -112,6 +117,10 @@ public final class IdParser {
                 || (feature.getMaxIds() == 0 && (feature.getStringIds() ? value.isEmpty() : value.isBlank()))) {
             checkArgument(feature.getOptional(), "is missing");
             return 0;
+        }
+        if (feature.getNumeric()) {
+            ids.add(NumericValues.encodeNumber(DecimalNumbers.parseFiniteNumber(value.strip())));
+            return 1;
         }
         if (feature.getMaxIds() == 0) {
             ids.add(parseId(value));

@@ -9,6 +9,7 @@ import dev.tuvalu.dataset.parser.IdParser;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -32,6 +33,8 @@ public final class Columns {
 
     /** By objective, in the schema's order. */
     private final Map<String, Integer> labelColumns = new LinkedHashMap<>();
+
+    private final Set<Integer> numericColumns = new HashSet<>();
 
     /** The columns whose values are in the names of the current file's directories. */
     private Set<String> partitionNames = Set.of();
@@ -137,13 +140,17 @@ public final class Columns {
         return new InvalidRowException(record.describeLocation(column) + " (" + getName(column) + "): " + problem);
     }
 
+    public void markAsNumeric(int column) {
+        numericColumns.add(column);
+    }
+
     public void setWeightColumn(int column) {
         weightColumn = column;
     }
 
-    /** Returns the text of a floating-point NaN. In pandas it is a missing value, but as a weight it is an error. */
+    /** Returns the text of a floating-point NaN. In pandas it is a missing value, but as a weight or a feature's number it is an error. */
     String formatNan(int column) {
-        return column == weightColumn ? "NaN" : "";
+        return column == weightColumn || numericColumns.contains(column) ? "NaN" : "";
     }
 
     int getCount() {

@@ -38,7 +38,7 @@ final class EventLoader {
         // A bit for each objective that has had the label, and for each feature that has had an ID.
         private int positiveMask;
         private int negativeMask;
-        private int featureMask;
+        private long featureMask;
 
         private String firstLocation = "";
     }
@@ -73,7 +73,7 @@ final class EventLoader {
         tally.negativeMask |=
                 ~(event.getOutcome().positiveMask() | event.getOutcome().omittedMask());
         for (int feature = 0; feature < schema.features().size(); feature++) {
-            tally.featureMask |= Math.min(1, event.getIdCount(feature)) << feature;
+            tally.featureMask |= Math.min(1L, event.getIdCount(feature)) << feature;
         }
         if (tally.count++ == 0 && parser.readsTimestamps()) {
             tally.firstLocation = parser.describeTimestampLocation(records);

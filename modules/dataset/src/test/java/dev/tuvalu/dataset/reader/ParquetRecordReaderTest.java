@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.primitives.Bytes;
+import dev.tuvalu.api.NumericValues;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.InputOptions;
 import dev.tuvalu.dataset.TestSchemas;
@@ -66,6 +67,18 @@ class ParquetRecordReaderTest {
         }
 
         assertThat(ids).hasToString(expectedIds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"zstd-unsigned", "gzip-floating-point", "int96-decimal"})
+    void readsANumericFeatureFromEveryType(String fixture) throws IOException {
+        EventSchema schema = TestSchemas.parseSchema("model.features = [user, clip], features.user.type = number");
+        var numbers = new ArrayList<Double>();
+        try (var history = SortedEvents.loadFiles(List.of(locateFixture(fixture)), schema, InputOptions.DEFAULTS)) {
+            history.forEachEvent("", event -> numbers.add(NumericValues.decodeNumber(event.getIds()[0])));
+        }
+
+        assertThat(numbers).containsExactly(4e9, 7.0);
     }
 
     @Test

@@ -28,6 +28,7 @@ public final class InputBlock {
     /** By objective, position and event. */
     private final float[][][] biases;
 
+    private final float[] shares = new float[2 * BLOCK_SIZE];
     private int[] weightOffsets = new int[BLOCK_SIZE];
 
     public InputBlock(Schema schema, ModelSettings settings) {
@@ -54,6 +55,13 @@ public final class InputBlock {
                     target[event] = weights[weightOffsets[event] + column] * RowBatch.WEIGHT_UNIT;
                 }
             }
+        } else if (rowIndexes.isNumeric(feature)) {
+            rowIndexes.writeShares(feature, first, count, shares);
+            for (int event = 0; event < count; event++) {
+                int from = rowIndexes.getStart(feature, first + event) - start;
+                int to = rowIndexes.getStart(feature, first + event + 1) - start;
+                interpolateRows(event, position, weights, from, to);
+            }
         } else {
             for (int event = 0; event < count; event++) {
                 int from = rowIndexes.getStart(feature, first + event) - start;
@@ -73,15 +81,11 @@ public final class InputBlock {
         }
     }
 
-    /** Replaces one of an event's {@code idCount} embeddings of a feature, which was all zeros, by {@code weights}. */
-    public void replaceAbsentEmbedding(int event, int feature, short[] weights, int idCount) {
+    /** Replaces an event's embedding with the given {@code share}, which was all zeros, by {@code weights}. */
+    public void replaceAbsentEmbedding(int event, int feature, short[] weights, float share) {
         Matrix target = embeddings[order.getPosition(feature)];
         VectorMath.addScaled(
-                RowBatch.WEIGHT_UNIT / idCount,
-                weights,
-                target.values(),
-                target.getRowOffset(event),
-                shape.dimension());
+                RowBatch.WEIGHT_UNIT * share, weights, target.values(), target.getRowOffset(event), shape.dimension());
     }
 
     public ModelShape getShape() {
@@ -112,6 +116,21 @@ public final class InputBlock {
         int rowLength = rows.getRowLength();
         for (int index = 0; index < idCount; index++) {
             weightOffsets[index] = indexes[start + index] * rowLength;
+        }
+    }
+
+    private void interpolateRows(int event, int position, short[] weights, int from, int to) {
+        Matrix target = embeddings[position];
+        for (int column = 0; column < shape.dimension() + biases.length; column++) {
+            float sum = 0;
+            for (int index = from; index != to; index++) {
+                sum = Math.fma(weights[weightOffsets[index] + column], shares[index] * RowBatch.WEIGHT_UNIT, sum);
+            }
+            if (column < shape.dimension()) {
+                target.values()[target.getOffset(event, column)] = sum;
+            } else {
+                biases[column - shape.dimension()][position][event] = sum;
+            }
         }
     }
 

@@ -34,7 +34,7 @@ public final class InputGradients {
     private final float[] squaredNorms = new float[BLOCK_SIZE];
     private final float[] weights = new float[BLOCK_SIZE];
 
-    // For each ID of one feature in the block: its event, and 1 over the length of its list.
+    // For each ID of one feature in the block: its event, and its share.
     private int[] idEvents = new int[BLOCK_SIZE];
     private float[] idShares = new float[BLOCK_SIZE];
 
@@ -107,8 +107,8 @@ public final class InputGradients {
             int from = rowIndexes.getStart(feature, firstEvent + event) - start;
             int to = rowIndexes.getStart(feature, firstEvent + event + 1) - start;
             Arrays.fill(idEvents, from, to, event);
-            Arrays.fill(idShares, from, to, 1f / (to - from));
         }
+        rowIndexes.writeShares(feature, firstEvent, eventCount, idShares);
         return idCount;
     }
 

@@ -30,7 +30,8 @@ final class BatchKeys {
         int eventCount = events.getSize();
         int totalIdCount = 0;
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
-            totalIdCount += events.getIdStart(feature, eventCount);
+            totalIdCount += events.getIdStart(feature, eventCount)
+                    * (schema.getFeature(feature).isNumeric() ? 2 : 1);
         }
         keyIndex.clear();
         keyIndex.reserveKeys(totalIdCount);
@@ -38,6 +39,11 @@ final class BatchKeys {
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
             int table = schema.getFeature(feature).table();
             long[] ids = events.getColumn(feature);
+            if (schema.getFeature(feature).isNumeric()) {
+                rowIndexes.addNumbers(
+                        feature, ids, copyIdStarts(events, feature), eventCount, id -> keyIndex.addKey(table, id));
+                continue;
+            }
             int idCount = events.getIdStart(feature, eventCount);
             int offset = rowIndexes.addFeature(feature, idCount, copyIdStarts(events, feature));
             int[] indexes = rowIndexes.getIndexes();
@@ -47,7 +53,7 @@ final class BatchKeys {
         }
         sortKeysByShard(keyIndex.getKeys());
         int[] indexes = rowIndexes.getIndexes();
-        for (int index = 0; index < totalIdCount; index++) {
+        for (int index = 0; index < rowIndexes.getSize(); index++) {
             indexes[index] = rowOfKey[indexes[index]];
         }
     }

@@ -61,6 +61,7 @@ public final class TrainingBatch {
     private final float[][] probabilities;
 
     private int[] latestEventOfRow = new int[0];
+    private float[] shares = new float[0];
     private boolean isWeighted;
     private ByteString embeddingSeeds = ByteString.EMPTY;
 
@@ -216,16 +217,20 @@ public final class TrainingBatch {
         int[] indexes = rowIndexes.getIndexes();
         boolean[] presence = rows.getPresence();
         int end = rowIndexes.getStart(feature, first + count);
+        int start = rowIndexes.getStart(feature, first);
+        if (shares.length < end - start) {
+            shares = new float[2 * (end - start)];
+        }
+        rowIndexes.writeShares(feature, first, count, shares);
         int event = first;
-        for (int index = rowIndexes.getStart(feature, first); index < end; index++) {
+        for (int index = start; index < end; index++) {
             int row = indexes[index];
             if (!presence[row]) {
                 while (rowIndexes.getStart(feature, event + 1) <= index) {
                     event++;
                 }
-                int idCount = rowIndexes.getStart(feature, event + 1) - rowIndexes.getStart(feature, event);
                 optimizer.initializeRow(keys.getFeature(row), keys.getId(row), initialRow, 0);
-                block.replaceAbsentEmbedding(event - first, feature, initialRow, idCount);
+                block.replaceAbsentEmbedding(event - first, feature, initialRow, shares[index - start]);
             }
         }
     }

@@ -1,6 +1,7 @@
 package dev.tuvalu.model.row;
 
 import java.util.Arrays;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 public final class RowIndexes {
     private final int[] featureOffsets;
     private final int[] @Nullable [] idStarts;
+
+    /** By feature; null unless it is numeric. */
+    private final @Nullable NumberRows[] numberRows;
+
     private int[] indexes;
     private int size;
 
@@ -17,6 +22,7 @@ public final class RowIndexes {
     public RowIndexes(int featureCount, int capacity) {
         featureOffsets = new int[featureCount];
         idStarts = new int[featureCount][];
+        numberRows = new NumberRows[featureCount];
         indexes = new int[capacity];
     }
 
@@ -38,6 +44,52 @@ public final class RowIndexes {
         idStarts[feature] = starts;
         size += idCount;
         return featureOffsets[feature];
+    }
+
+    /**
+     * Appends a numeric feature with the row indexes of its {@link NumberKnots}.
+     *
+     * @param numbers the {@code NumericValues} of the events that have a number
+     * @param starts as in {@link #addFeature}, for {@code numbers}
+     * @param findRow returns the row index for an ID of the feature's table, and is called once per distinct ID
+     */
+    public void addNumbers(
+            int feature, long[] numbers, int @Nullable [] starts, int eventCount, LongToIntFunction findRow) {
+        NumberRows rows = numberRows[feature];
+        if (rows == null) {
+            rows = new NumberRows();
+            numberRows[feature] = rows;
+        }
+        int idCount = rows.encodeNumbers(numbers, starts, eventCount);
+        int offset = addFeature(feature, idCount, rows.getStarts());
+        rows.writeRowIndexes(findRow, indexes, offset);
+    }
+
+    /**
+     * Writes the <i>shares</i> of the rows of {@code count} events from index 0 on. An event's input is the sum of its rows, each
+     * multiplied by its share: 1 over the length of a list, or a number's weight of interpolation.
+     */
+    public void writeShares(int feature, int first, int count, float[] shares) {
+        int start = getStart(feature, first);
+        NumberRows rows = numberRows[feature];
+        if (rows != null) {
+            System.arraycopy(
+                    rows.getShares(),
+                    start - featureOffsets[feature],
+                    shares,
+                    0,
+                    getStart(feature, first + count) - start);
+            return;
+        }
+        for (int event = first; event < first + count; event++) {
+            int from = getStart(feature, event) - start;
+            int to = getStart(feature, event + 1) - start;
+            Arrays.fill(shares, from, to, 1f / (to - from));
+        }
+    }
+
+    public boolean isNumeric(int feature) {
+        return numberRows[feature] != null;
     }
 
     /** Returns the backing array, which is valid up to {@link #getSize}, and until the next {@link #addFeature}. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Longs;
+import dev.tuvalu.api.NumericValues;
 import dev.tuvalu.core.data.KeyBatch;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
@@ -59,6 +61,32 @@ class FeatureQualityTest {
     void theDenseNetworkLearnsTheParityOfThreeFeatures() {
         // The hidden model has an AUC of 0.88.
         assertThat(NamedEvent.computeAuc("", feeds.generateParityEvents(200_000)))
+                .isGreaterThan(0.8);
+    }
+
+    /** The logit is a wave over the logarithm of a number of either sign. The hidden model has an AUC of about 0.83. */
+    @ParameterizedTest
+    @CsvSource({"request, 1", "candidate, 1000"})
+    void aNumberWithoutRepeatedValuesIsLearnedInAnyUnit(String side, double unit) {
+        var random = new Random(1);
+        List<NamedEvent> events = IntStream.range(0, 20_000)
+                .mapToObj(index -> {
+                    double position = random.nextDouble(-10, 10);
+                    double number = unit * Math.copySign(Math.pow(2, Math.abs(position)), position);
+                    return new NamedEvent(
+                            index,
+                            Map.of("clip", new long[] {random.nextInt(500)}, "amount", new long[] {
+                                NumericValues.encodeNumber(number)
+                            }),
+                            random.nextDouble() < 1 / (1 + Math.exp(2 * Math.sin(position)))
+                                    ? Set.of("finish")
+                                    : Set.of());
+                })
+                .toList();
+
+        assertThat(NamedEvent.computeAuc(
+                        "model.features = [clip, amount], features.amount { type = number, side = %s }".formatted(side),
+                        events))
                 .isGreaterThan(0.8);
     }
 

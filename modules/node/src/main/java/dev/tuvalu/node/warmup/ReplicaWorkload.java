@@ -4,7 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
-import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.IdColumns;
+import dev.tuvalu.api.NumericValues;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.VersionVector;
@@ -82,7 +83,7 @@ final class ReplicaWorkload implements ScoringService, AutoCloseable {
     @Override
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
         int candidateCount = request.getColumnsList().stream()
-                .mapToInt(Column::getIdsCount)
+                .mapToInt(IdColumns::countIds)
                 .max()
                 .orElseThrow();
         float[] scores = computeScores(servedTable, candidateCount);
@@ -108,10 +109,17 @@ final class ReplicaWorkload implements ScoringService, AutoCloseable {
         var rowIndexes = new RowIndexes(schema.getFeatureCount(), schema.getFeatureCount() * MAX_CANDIDATES);
         int[] starts = IntStream.rangeClosed(0, MAX_CANDIDATES).toArray();
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
-            rowIndexes.addFeature(
-                    feature, MAX_CANDIDATES, schema.getFeature(feature).hasVariableIdCount() ? starts : null);
+            if (schema.getFeature(feature).isNumeric()) {
+                long[] numbers = Arrays.stream(starts)
+                        .mapToLong(NumericValues::encodeNumber)
+                        .toArray();
+                rowIndexes.addNumbers(feature, numbers, null, MAX_CANDIDATES, id -> (int) id);
+            } else {
+                rowIndexes.addFeature(
+                        feature, MAX_CANDIDATES, schema.getFeature(feature).hasVariableIdCount() ? starts : null);
+            }
         }
-        Arrays.setAll(rowIndexes.getIndexes(), index -> index);
+        Arrays.setAll(rowIndexes.getIndexes(), index -> index % (schema.getFeatureCount() * MAX_CANDIDATES));
         return rowIndexes;
     }
 

@@ -3,6 +3,7 @@ package dev.tuvalu.node.warmup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.IngestGrpc;
@@ -63,7 +64,12 @@ final class SyntheticRequests {
     /** The IDs vary in length, because a branch that the warm-up never took discards compiled code. */
     private Column drawColumn(Schema.Feature feature, int idCount) {
         Column.Builder column = Column.newBuilder().setFeature(feature.name());
-        random.longs(idCount).forEach(id -> column.addIds(id >>> random.nextInt(Long.SIZE)));
+        if (feature.isNumeric()) {
+            random.doubles(idCount, -10, 1000)
+                    .forEach(number -> column.addNumbers(random.nextBoolean() ? number : Math.rint(number)));
+        } else {
+            random.longs(idCount).forEach(id -> column.addIds(id >>> random.nextInt(Long.SIZE)));
+        }
         return column.build();
     }
 
@@ -93,7 +99,7 @@ final class SyntheticRequests {
         List<Column> candidateColumns = requireNonNull(columnsByIsCandidate.get(true));
         var json = new StringJoiner(", ", "{", "}");
         requireNonNull(columnsByIsCandidate.get(false)).forEach(column -> json.add(formatField(column, 0)));
-        json.add(IntStream.range(0, candidateColumns.getFirst().getIdsCount())
+        json.add(IntStream.range(0, IdColumns.countIds(candidateColumns.getFirst()))
                 .mapToObj(index -> candidateColumns.stream()
                         .map(column -> formatField(column, index))
                         .collect(Collectors.joining(", ", "{", "}")))
@@ -107,6 +113,9 @@ final class SyntheticRequests {
 
     /** Writes IDs above 2^53 as strings, as a JavaScript client must. */
     private String formatField(Column column, int index) {
+        if (column.getNumbersCount() > 0) {
+            return '"' + column.getFeature() + "\": " + column.getNumbers(index);
+        }
         long id = column.getIds(index);
         String quote = id >>> 53 == 0 ? "" : "\"";
         String value = quote + Long.toUnsignedString(id) + quote;

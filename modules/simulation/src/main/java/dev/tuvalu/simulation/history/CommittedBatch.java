@@ -5,6 +5,7 @@ import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.model.row.NumberKnots;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,12 +31,21 @@ public record CommittedBatch(
                 for (int index = events.getIdStart(feature, event);
                         index < events.getIdStart(feature, event + 1);
                         index++) {
-                    eventKeys.add(new RowKey(schema.getFeature(feature).table(), events.getColumn(feature)[index]));
+                    eventKeys.addAll(listValueKeys(schema.getFeature(feature), events.getColumn(feature)[index]));
                 }
             }
             keys.addAll(eventKeys);
         }
         return keys;
+    }
+
+    private static List<RowKey> listValueKeys(Schema.Feature feature, long value) {
+        if (!feature.isNumeric()) {
+            return List.of(new RowKey(feature.table(), value));
+        }
+        var inner = new RowKey(feature.table(), NumberKnots.getRowId(NumberKnots.getInnerKnot(value)));
+        var outer = new RowKey(feature.table(), NumberKnots.getRowId(NumberKnots.getOuterKnot(value)));
+        return NumberKnots.getOuterShare(value) == 0 ? List.of(inner) : List.of(inner, outer);
     }
 
     CommittedBatch withOperation(RowOperation effectiveOperation) {

@@ -5,9 +5,9 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Floats;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.IdColumns;
-import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.ObjectiveScores;
 import dev.tuvalu.api.v1.RowsRequest;
@@ -28,6 +28,7 @@ import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.simulation.history.RowValue;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongToIntFunction;
 
 /**
  * Every row, prediction and score equals that of the reference copy at the reported versions. So all copies agree, expired rows
@@ -69,30 +70,39 @@ final class EqualVersionsEqualRows implements Invariant {
     /** Requires the request's columns to be in schema order. */
     @Override
     public void checkScores(ObservedRead read, ScoreRequest request, ScoreResponse response) {
-        var rows = new RowBatch(schema);
-        rows.reserveRows(
-                request.getColumnsList().stream().mapToInt(IdColumns::countIds).sum());
         var keys = new KeyBatch();
-        int rowIndex = 0;
         var rowIndexes = new RowIndexes(schema.getFeatureCount(), 0);
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
-            Column column = StringIds.hashColumn(request.getColumns(feature));
+            Column column = IdColumns.convertToIds(request.getColumns(feature));
             int[] starts = Ints.concat(new int[1], Ints.toArray(column.getIdCountsList()));
             Arrays.parallelPrefix(starts, Integer::sum);
-            rowIndexes.addFeature(feature, column.getIdsCount(), starts.length > 1 ? starts : null);
-            for (long id : column.getIdsList()) {
-                keys.add(schema.getFeature(feature).table(), id);
-                RowValue row = getExpectedRow(
-                        read, new RowKey(schema.getFeature(feature).table(), id));
-                for (int element = 0; element < rows.getRowLength(); element++) {
-                    rows.getWeights()[rowIndex * rows.getRowLength() + element] = row.getWeight(element);
+            int table = schema.getFeature(feature).table();
+            LongToIntFunction addKey = id -> {
+                keys.add(table, id);
+                return keys.getSize() - 1;
+            };
+            long[] ids = Longs.toArray(column.getIdsList());
+            if (schema.getFeature(feature).isNumeric()) {
+                rowIndexes.addNumbers(
+                        feature, ids, starts.length > 1 ? starts : null, IdColumns.countValues(column), addKey);
+            } else {
+                int offset = rowIndexes.addFeature(feature, ids.length, starts.length > 1 ? starts : null);
+                for (int index = 0; index < ids.length; index++) {
+                    rowIndexes.getIndexes()[offset + index] = addKey.applyAsInt(ids[index]);
                 }
-                rows.getPresence()[rowIndex++] = row.isPresent();
             }
+        }
+        var rows = new RowBatch(schema);
+        rows.reserveRows(keys.getSize());
+        for (int index = 0; index < keys.getSize(); index++) {
+            RowValue row = getExpectedRow(read, new RowKey(keys.getFeature(index), keys.getId(index)));
+            for (int element = 0; element < rows.getRowLength(); element++) {
+                rows.getWeights()[index * rows.getRowLength() + element] = row.getWeight(element);
+            }
+            rows.getPresence()[index] = row.isPresent();
         }
         ByteString network = history.getEncodedNetwork(response.getDenseVersion());
         int candidateCount = schema.countCandidates(request);
-        Arrays.setAll(rowIndexes.getIndexes(), index -> index);
         float[][] values = scorer.scoreCandidates(
                 DenseNetwork.decode(schema, modelSettings, network), keys, rows, rowIndexes, candidateCount);
         if (request.getIncludePredictions()) {
