@@ -34,6 +34,9 @@ public final class Limits {
     /** The requests of one ScoreBatch call. */
     public static final int MAX_BATCHED_REQUESTS = 64;
 
+    /** The number of calls that one ScoreBatch call counts as in the bounds of a connection's queue, in the client and in the server. */
+    public static final int SCORE_BATCH_WEIGHT = 3;
+
     private Limits() {}
 
     public static boolean isValidWeight(float weight) {

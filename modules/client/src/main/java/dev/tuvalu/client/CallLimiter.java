@@ -22,14 +22,19 @@ final class CallLimiter {
         throttledUntilNanos = nowNanos;
     }
 
-    /** Returns whether a call may start, in which case {@link #removeCall} must follow. */
-    boolean tryAddCall(long nowNanos) {
+    /** Returns whether a call that counts {@code weight} times may start, in which case {@link #removeCall} must follow. */
+    boolean tryAddCall(int weight, long nowNanos) {
         int limit = nowNanos - throttledUntilNanos < 0 ? MAX_THROTTLED_CALLS : MAX_CALLS;
-        return callCount.getAndUpdate(count -> count < limit ? count + 1 : count) < limit;
+        return callCount.getAndUpdate(count -> count < limit ? count + weight : count) < limit;
     }
 
-    void removeCall() {
-        callCount.decrementAndGet();
+    void removeCall(int weight) {
+        callCount.addAndGet(-weight);
+    }
+
+    /** Returns the sum of the pending calls' weights. */
+    int getCallCount() {
+        return callCount.get();
     }
 
     void recordRefusal(long nowNanos) {

@@ -42,7 +42,7 @@ final class Endpoint implements AutoCloseable {
     <R> CompletableFuture<R> startCall(Function<Endpoint, CompletableFuture<R>> operation) {
         CompletableFuture<R> result = operation.apply(this);
         inFlightCount.incrementAndGet();
-        var unused = result.whenComplete((unusedResult, error) -> {
+        Futures.addCallback(result, (unusedResult, error) -> {
             inFlightCount.decrementAndGet();
             if (error == null) {
                 recordResponse(true);

@@ -1,5 +1,7 @@
 package dev.tuvalu.client;
 
+import dev.tuvalu.api.v1.ScoreBatchRequest;
+import dev.tuvalu.api.Limits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -83,13 +85,14 @@ final class GrpcChannel implements AutoCloseable {
 
     <Q, R> CompletableFuture<R> startCall(MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
         CallLimiter limiter = AdminGrpc.SERVICE_NAME.equals(method.getServiceName()) ? adminCalls : dataCalls;
-        if (!limiter.tryAddCall(System.nanoTime())) {
+        int weight = request instanceof ScoreBatchRequest ? Limits.SCORE_BATCH_WEIGHT : 1;
+        if (!limiter.tryAddCall(weight, System.nanoTime())) {
             return CompletableFuture.failedFuture(overloadError);
         }
         ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT);
         var headers = new Metadata();
         headers.put(AUTHORIZATION_KEY, authorization);
-        var listener = new ResponseListener<R>(limiter);
+        var listener = new ResponseListener<R>(limiter, weight);
         call.start(listener, headers);
         call.sendMessage(request);
         call.halfClose();
@@ -107,6 +110,10 @@ final class GrpcChannel implements AutoCloseable {
             }
         });
         return listener.result;
+    }
+
+    int getPendingDataCallCount() {
+        return dataCalls.getCallCount();
     }
 
     /** Fails the calls in flight. */
@@ -152,10 +159,10 @@ final class GrpcChannel implements AutoCloseable {
     private final class ResponseListener<R> extends ClientCall.Listener<R> {
         private final CompletableFuture<R> result = new CompletableFuture<>();
         private final CallLimiter limiter;
+private final int weight;
         private @Nullable R response;
 
-        ResponseListener(CallLimiter limiter) {
-            this.limiter = limiter;
+        ResponseListener(CallLimiter limiter, int weight) { this.limiter = limiter; this.weight = weight;
         }
 
         @Override
@@ -165,7 +172,7 @@ final class GrpcChannel implements AutoCloseable {
 
         @Override
         public void onClose(Status status, Metadata trailers) {
-            limiter.removeCall();
+            limiter.removeCall(weight);
             if (status.isOk() && response != null) {
                 result.complete(response);
                 return;

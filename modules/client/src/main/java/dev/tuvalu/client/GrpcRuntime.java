@@ -1,5 +1,6 @@
 package dev.tuvalu.client;
 
+import io.netty.channel.EventLoop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -20,6 +21,7 @@ final class GrpcRuntime implements ClientRuntime {
 
     private final HashedWheelTimer timer =
             new HashedWheelTimer(new DefaultThreadFactory("tuvalu-client-timer", true), TICK_MILLIS, MILLISECONDS);
+    private final EventLoop shortTimerThread = GrpcChannel.IO_THREADS.next();
     private final ClientSettings settings;
     private volatile boolean closed;
 
@@ -54,7 +56,7 @@ final class GrpcRuntime implements ClientRuntime {
         }
         if (delayNanos < MILLISECONDS.toNanos(TICK_MILLIS)) {
             // The wheel would multiply so short a delay.
-            Future<?> future = GrpcChannel.IO_THREADS.schedule(task, delayNanos, NANOSECONDS);
+            Future<?> future = shortTimerThread.schedule(task, delayNanos, NANOSECONDS);
             return () -> future.cancel(false);
         }
         try {

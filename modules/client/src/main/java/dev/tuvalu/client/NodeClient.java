@@ -170,8 +170,18 @@ public final class NodeClient implements NodeCalls {
     }
 
     private <Q, R> CompletableFuture<R> startCall(MethodDescriptor<Q, R> method, Q request, long timeoutNanos) {
-        GrpcChannel connection = connections[ThreadLocalRandom.current().nextInt(connections.length)];
-        return connection.startCall(method, request, timeoutNanos);
+        return selectConnection().startCall(method, request, timeoutNanos);
+    }
+
+    /** Returns the first connection with the fewest pending calls. Its threads, here and on the node, are the likeliest to have warm caches. */
+    private GrpcChannel selectConnection() {
+        GrpcChannel selected = connections[0];
+        for (int index = 1; index < connections.length && selected.getPendingDataCallCount() > 0; index++) {
+            if (connections[index].getPendingDataCallCount() < selected.getPendingDataCallCount()) {
+                selected = connections[index];
+            }
+        }
+        return selected;
     }
 
     private long getReadTimeoutNanos(int maxWaitMillis) {

@@ -70,7 +70,7 @@ final class RetryingCall<R> {
             Endpoint endpoint = prepareAttempt();
             if (endpoint != null) {
                 long attemptStartNanos = runtime.getNanos();
-                var unused = endpoint.startCall(operation).whenComplete((response, error) -> {
+                Futures.addCallback(endpoint.startCall(operation), (response, error) -> {
                     if (error == null) {
                         policy.feedback().recordResponse(endpoint, response, runtime.getNanos() - attemptStartNanos);
                         handleResponse(response);

@@ -1,5 +1,8 @@
 package dev.tuvalu.client;
 
+import java.util.function.Predicate;
+import java.util.function.IntSupplier;
+import java.util.concurrent.CopyOnWriteArrayList;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
@@ -29,110 +32,135 @@ final class ScoreBatcher {
 
     private static final long MAX_WINDOW_NANOS = 2_000_000;
 
-    /** Below the size that a replica moves off its I/O thread: eight requests of 200 candidates. */
-    private static final int MAX_BATCH_BYTES = 40 << 10;
+    /** 26 requests of 200 candidates, or under 2 ms of a replica's thread. The options are in journal/scoring-cost.md. */
+    private static final int MAX_BATCH_BYTES = 128 << 10;
 
-    private static final int MAX_REQUEST_BYTES = MAX_BATCH_BYTES / 4;
+    /** Above this dimension, a request's bytes stand for more work, so batches shrink in proportion. */
+    private static final int FULL_BATCH_DIMENSION = 16;
+
+    private static final int MIN_BATCH_BYTES = 40 << 10;
+    private static final int MIN_REQUESTS_PER_FULL_BATCH = 4;
     private static final int INTERVAL_SAMPLE_COUNT = 32;
 
     private static final class Batch {
         final Endpoint endpoint;
         final ScoreBatchRequest.Builder requests = ScoreBatchRequest.newBuilder();
         final List<CompletableFuture<ScoreResponse>> results = new ArrayList<>();
-        int sizeBytes;
+        final long deadlineNanos;
+int sizeBytes;
 
-        Batch(Endpoint endpoint) {
-            this.endpoint = endpoint;
+ Batch(Endpoint endpoint, long deadlineNanos) { this.endpoint = endpoint; this.deadlineNanos = deadlineNanos;
         }
     }
 
     private final ClientRuntime runtime;
+private final IntSupplier dimension;
     private final AtomicInteger pendingCount = new AtomicInteger();
-    private volatile @Nullable Batch openBatch;
+    /** At most one per replica, the oldest first. Only retries and hedges open a second one. */
+private final List<Batch> openBatches = new CopyOnWriteArrayList<>();
+
+
     private long lastAttemptNanos;
     private long meanIntervalNanos = 2 * MAX_INTERVAL_NANOS;
 
-    ScoreBatcher(ClientRuntime runtime) {
-        this.runtime = runtime;
+    ScoreBatcher(ClientRuntime runtime, IntSupplier dimension) { this.runtime = runtime; this.dimension = dimension;
         lastAttemptNanos = runtime.getNanos();
     }
 
     /** Returns whether the request is quick enough not to delay the others of a batch. */
-    static boolean isBatchable(ScoreRequest request) {
-        return request.getMinToken().isEmpty() && request.getSerializedSize() <= MAX_REQUEST_BYTES;
+    boolean isBatchable(ScoreRequest request) {
+        return request.getMinToken().isEmpty()
+                && request.getSerializedSize() <= computeMaxBatchBytes() / MIN_REQUESTS_PER_FULL_BATCH;
     }
 
-    /** Returns a selector that prefers the replica of the open batch. */
+    /** Returns a selector that prefers the replica of an open batch. A retry or a hedge keeps the zone that {@code selector} chooses. */
     CallPolicy.EndpointSelector wrapSelector(CallPolicy.EndpointSelector selector) {
         return (previous, pendingEndpoints) -> {
+            if (previous == null) {
+                Endpoint batchEndpoint = findOpenEndpoint(endpoint -> true);
+                return batchEndpoint != null ? batchEndpoint : selector.selectEndpoint(null, pendingEndpoints);
+            }
             Endpoint selected = selector.selectEndpoint(previous, pendingEndpoints);
-            Batch batch = openBatch;
-            return selected == null
-                            || batch == null
-                            || batch.endpoint.equals(previous)
-                            || pendingEndpoints.contains(batch.endpoint)
-                    ? selected
-                    : batch.endpoint;
+            Endpoint batchEndpoint = findOpenEndpoint(endpoint -> selected != null
+                    && endpoint.getZone().equals(selected.getZone())
+                    && !endpoint.equals(previous)
+                    && !pendingEndpoints.contains(endpoint));
+            return batchEndpoint != null ? batchEndpoint : selected;
         };
     }
 
     CompletableFuture<ScoreResponse> scoreCandidates(Endpoint endpoint, ScoreRequest request) {
         CompletableFuture<ScoreResponse> result = null;
-        Batch fullBatch = null;
+        Batch closedBatch = null;
         synchronized (this) {
-            Batch batch = findBatch(endpoint);
+            long nowNanos = runtime.getNanos();
+            Batch batch = findBatch(endpoint, nowNanos);
             if (batch != null) {
                 result = new CompletableFuture<>();
                 batch.requests.addRequests(request);
                 batch.results.add(result);
                 batch.sizeBytes += request.getSerializedSize();
-                if (batch.sizeBytes + request.getSerializedSize() > MAX_BATCH_BYTES
-                        || batch.results.size() == Limits.MAX_BATCHED_REQUESTS) {
-                    fullBatch = batch;
-                    openBatch = null;
+                // The timer of a long window may be up to 2 ms late.
+                if (batch.sizeBytes + request.getSerializedSize() > computeMaxBatchBytes()
+                        || batch.results.size() == Limits.MAX_BATCHED_REQUESTS
+                        || nowNanos - batch.deadlineNanos >= 0) {
+                    closedBatch = batch;
+                    openBatches.remove(batch);
                 }
             }
         }
-        if (fullBatch != null) {
-            sendBatch(fullBatch);
+        if (closedBatch != null) {
+            sendBatch(closedBatch);
         }
         if (result == null) {
             result = endpoint.getNode().scoreCandidates(request);
         }
         pendingCount.incrementAndGet();
-        var unused = result.whenComplete((unusedResult, unusedError) -> pendingCount.decrementAndGet());
+        Futures.addCallback(result, (unusedResult, unusedError) -> pendingCount.decrementAndGet());
         return result;
     }
 
+    private int computeMaxBatchBytes() {
+        return Math.max(
+                MIN_BATCH_BYTES,
+                MAX_BATCH_BYTES * FULL_BATCH_DIMENSION / Math.max(FULL_BATCH_DIMENSION, dimension.getAsInt()));
+    }
+
+    private @Nullable Endpoint findOpenEndpoint(Predicate<Endpoint> filter) {
+        for (Batch batch : openBatches) {
+            if (filter.test(batch.endpoint)) {
+                return batch.endpoint;
+            }
+        }
+        return null;
+    }
+
     /** Returns the batch that an attempt joins, which a busy client opens if there is none. */
-    private @Nullable Batch findBatch(Endpoint endpoint) {
-        long nowNanos = runtime.getNanos();
+    private @Nullable Batch findBatch(Endpoint endpoint, long nowNanos) {
         long intervalNanos = Math.min(nowNanos - lastAttemptNanos, 2 * INTERVAL_SAMPLE_COUNT * MAX_INTERVAL_NANOS);
         meanIntervalNanos += (intervalNanos - meanIntervalNanos) / INTERVAL_SAMPLE_COUNT;
         lastAttemptNanos = nowNanos;
-        Batch batch = openBatch;
-        if (batch != null) {
-            return batch.endpoint.equals(endpoint) ? batch : null;
+        for (Batch batch : openBatches) {
+            if (batch.endpoint.equals(endpoint)) {
+                return batch;
+            }
         }
         if (meanIntervalNanos > MAX_INTERVAL_NANOS || pendingCount.get() < MIN_PENDING_ATTEMPTS) {
             return null;
         }
-        var newBatch = new Batch(endpoint);
-        runtime.scheduleTask(Math.min(pendingCount.get() * WINDOW_NANOS_PER_ATTEMPT, MAX_WINDOW_NANOS), () -> {
+        long windowNanos = Math.min(pendingCount.get() * WINDOW_NANOS_PER_ATTEMPT, MAX_WINDOW_NANOS);
+        var newBatch = new Batch(endpoint, nowNanos + windowNanos);
+        runtime.scheduleTask(windowNanos, () -> {
             if (tryCloseBatch(newBatch)) {
                 sendBatch(newBatch);
             }
         });
-        openBatch = newBatch;
+        openBatches.add(newBatch);
         return newBatch;
     }
 
     private synchronized boolean tryCloseBatch(Batch batch) {
-        if (!batch.equals(openBatch)) {
-            return false;
-        }
-        openBatch = null;
-        return true;
+        return openBatches.remove(batch);
     }
 
     private static void sendBatch(Batch batch) {

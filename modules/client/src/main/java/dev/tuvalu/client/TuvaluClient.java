@@ -71,7 +71,7 @@ public final class TuvaluClient implements AutoCloseable {
         ingestBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
         readBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
         retryHorizon = new RetryHorizon(runtime, tracker::getHorizonPeriod, tracker::estimateUnixMillis);
-        batcher = new ScoreBatcher(runtime);
+        batcher = new ScoreBatcher(runtime, () -> tracker.getResolvedTopology().topology().getDimension());
         scoreRouter = new ReadRouter<>(
                 runtime, settings, () -> tracker.getResolvedTopology().replicas(), ScoreResponse::getAgeMs);
         rowsRouter = new ReadRouter<>(
@@ -168,7 +168,7 @@ public final class TuvaluClient implements AutoCloseable {
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request, CallListener listener) {
         CallPolicy<ScoreResponse> policy = scoreRouter.createPolicy(
                 getWaitMillis(request.getMinToken(), request.hasMaxWaitMs(), request.getMaxWaitMs()));
-        if (ScoreBatcher.isBatchable(request)) {
+        if (batcher.isBatchable(request)) {
             return startCall(
                     readBytes,
                     policy.withSelector(batcher.wrapSelector(policy.selector())),
@@ -224,8 +224,7 @@ public final class TuvaluClient implements AutoCloseable {
         }
         // A separate future releases the bytes before the caller's callbacks run, and leaves errors unwrapped.
         var result = new CompletableFuture<R>();
-        var unused = RetryingCall.startCall(runtime, policy, listener, operation)
-                .whenComplete((response, error) -> {
+        Futures.addCallback(RetryingCall.startCall(runtime, policy, listener, operation), (response, error) -> {
                     budget.releaseBytes((long) sizeBytes + CALL_OVERHEAD_BYTES);
                     if (error == null) {
                         result.complete(response);

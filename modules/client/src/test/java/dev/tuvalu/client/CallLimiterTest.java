@@ -13,7 +13,7 @@ class CallLimiterTest {
     @Test
     void admitsOneCallForEachRemovedCallAtTheLimit() {
         assertThat(addCallsUntilRefused(0)).isEqualTo(MAX_CALLS);
-        limiter.removeCall();
+        limiter.removeCall(1);
         assertThat(addCallsUntilRefused(0)).isEqualTo(1);
     }
 
@@ -24,9 +24,17 @@ class CallLimiterTest {
         assertThat(addCallsUntilRefused(THROTTLE_NANOS)).isEqualTo(MAX_CALLS - MAX_THROTTLED_CALLS);
     }
 
+    @Test
+    void countsACallByItsWeight() {
+        assertThat(limiter.tryAddCall(3, 0)).isTrue();
+        assertThat(addCallsUntilRefused(0)).isEqualTo(MAX_CALLS - 3);
+        limiter.removeCall(3);
+        assertThat(addCallsUntilRefused(0)).isEqualTo(3);
+    }
+
     private int addCallsUntilRefused(long nowNanos) {
         int count = 0;
-        while (limiter.tryAddCall(nowNanos)) {
+        while (limiter.tryAddCall(1, nowNanos)) {
             count++;
         }
         return count;

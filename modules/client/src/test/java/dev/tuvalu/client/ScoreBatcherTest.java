@@ -1,5 +1,7 @@
 package dev.tuvalu.client;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -27,6 +29,7 @@ class ScoreBatcherTest {
     private final List<Runnable> timers = new ArrayList<>();
     private long nowNanos;
     private long windowNanos;
+private int dimension = 16;
 
     private final NodeCalls node = Reflection.newProxy(NodeCalls.class, (_, _, arguments) -> {
         calls.add(new Call(arguments[0], new CompletableFuture<>()));
@@ -42,7 +45,7 @@ class ScoreBatcherTest {
                     yield null;
                 }
             });
-    private final ScoreBatcher batcher = new ScoreBatcher(runtime);
+    private final ScoreBatcher batcher = new ScoreBatcher(runtime, () -> dimension);
     private final Endpoint endpoint = new Endpoint(runtime, "first");
 
     @Test
@@ -65,7 +68,9 @@ class ScoreBatcherTest {
         assertThat(openBatch()).isNotDone();
         assertThat(windowNanos).isEqualTo(500_000);
 
-        IntStream.range(0, 8).forEach(_ -> startAttempt(1_000));
+        IntStream.range(0, 7).forEach(_ -> startAttempt(1_000));
+timers.getFirst().run();
+startAttempt(1_000);
         assertThat(windowNanos).isEqualTo(1_000_000);
 
         IntStream.range(0, 100).forEach(_ -> startAttempt(1_000));
@@ -90,10 +95,35 @@ class ScoreBatcherTest {
     }
 
     @Test
-    void sendsAFullBatchOnceBeforeItsTimerAndFailsItAsAWhole() {
+    void sendsABatchWithTheFirstAttemptAfterItsWindowIfTheTimerIsLate() {
+        assertThat(openBatch()).isNotDone();
+        startAttempt(windowNanos - 1);
+        assertThat(calls).isEmpty();
+
+        startAttempt(1);
+        timers.getFirst().run();
+
+        assertThat(calls).extracting(Call::request).containsExactly(createBatch(3));
+    }
+
+    @Test
+    void collectsTheHedgesToAnotherReplicaInASecondBatch() {
+        var other = new Endpoint(runtime, "second");
+        assertThat(openBatch()).isNotDone();
+
+        IntStream.range(0, 2).forEach(_ -> assertThat(batcher.scoreCandidates(other, REQUEST)).isNotDone());
+        timers.forEach(Runnable::run);
+
+        assertThat(calls).extracting(Call::request).containsExactly(createBatch(1), createBatch(2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"16, 27", "32, 13", "256, 8"})
+    void sendsAFullBatchOnceBeforeItsTimerAndFailsItAsAWhole(int modelDimension, int batchSize) {
+        dimension = modelDimension;
         List<CompletableFuture<ScoreResponse>> attempts = new ArrayList<>(List.of(openBatch()));
-        IntStream.range(1, 8).forEach(_ -> attempts.add(startAttempt(1_000)));
-        assertThat(calls).extracting(Call::request).containsExactly(createBatch(8));
+        IntStream.range(1, batchSize).forEach(_ -> attempts.add(startAttempt(1_000)));
+        assertThat(calls).extracting(Call::request).containsExactly(createBatch(batchSize));
 
         timers.getFirst().run();
         calls.getFirst().response().completeExceptionally(new TuvaluException(ErrorCode.UNAVAILABLE, "Closed"));
@@ -110,7 +140,12 @@ class ScoreBatcherTest {
 
         assertThat(selector.selectEndpoint(null, List.of())).isSameAs(endpoint);
         assertThat(selector.selectEndpoint(endpoint, List.of())).isSameAs(other);
-        assertThat(selector.selectEndpoint(null, List.of(endpoint))).isSameAs(other);
+        assertThat(selector.selectEndpoint(other, List.of(endpoint))).isSameAs(other);
+
+var third = new Endpoint(runtime, "third");
+assertThat(selector.selectEndpoint(third, List.of(third))).isSameAs(endpoint);
+other.setZone("b");
+assertThat(selector.selectEndpoint(third, List.of(third))).isSameAs(other);
     }
 
     @Test
@@ -119,7 +154,7 @@ class ScoreBatcherTest {
                         REQUEST,
                         createRequest(6_000),
                         REQUEST.toBuilder().setMinToken("token").build()))
-                .filteredOn(ScoreBatcher::isBatchable)
+                .filteredOn(batcher::isBatchable)
                 .containsExactly(REQUEST);
     }
 

@@ -9,7 +9,10 @@ import java.util.concurrent.TimeUnit;
 /** Keeps large messages off the I/O threads. Its queue is bounded by the reservations of the queued requests. */
 public final class BulkExecutor implements Executor, AutoCloseable {
     /** About 2,000 candidates in protobuf, or 700 in JSON: under a millisecond of work. */
-    private static final int MAX_INLINE_BYTES = 48 << 10;
+    public static final int MAX_INLINE_BYTES = 48 << 10;
+
+    /** Covers the Java client's score batches, for which two thread hops would cost a sixth of the work. */
+    public static final int MAX_INLINE_BATCH_BYTES = 160 << 10;
 
     private final ThreadPoolExecutor pool;
 
@@ -24,14 +27,7 @@ public final class BulkExecutor implements Executor, AutoCloseable {
                 new ThreadPoolExecutor.DiscardPolicy());
     }
 
-    /** Runs a task in the pool if its message is large, and on the calling thread otherwise. */
-    public void executeBySize(int messageBytes, Runnable task) {
-        if (messageBytes > MAX_INLINE_BYTES) {
-            execute(task);
-        } else {
-            task.run();
-        }
-    }
+    
 
     @Override
     public void execute(Runnable task) {

@@ -28,7 +28,8 @@ public final class ThreadLoad {
     private final LoadShedder shedder = new LoadShedder();
     private final RetryBudget headerRefusals =
             new RetryBudget(HEADER_REFUSALS_PER_SECOND, HEADER_REFUSALS_PER_SECOND, System::nanoTime);
-    private long roundStartNanos;
+    private final RequestBody.Buffers bodyBuffers = new RequestBody.Buffers();
+private long roundStartNanos;
     private int requestCount;
     private int connectionCount;
     private @Nullable ConnectionGuard lastConnection;
@@ -41,6 +42,10 @@ public final class ThreadLoad {
     /** Returns the budget of the refusals that precede their request's body, and are sent without a delay. */
     public RetryBudget getHeaderRefusals() {
         return headerRefusals;
+    }
+
+    public RequestBody.Buffers getBodyBuffers() {
+        return bodyBuffers;
     }
 
     /** Records a complete request, and returns whether it is served. */

@@ -27,13 +27,14 @@ final class ConnectionBacklog {
         return size;
     }
 
-    void addCall() {
-        size++;
+    /** Adds a call that counts {@code weight} times. */
+    void addCall(int weight) {
+        size += weight;
     }
 
-    void removeCall(boolean hasMessage) {
-        size--;
-        messageCount += hasMessage ? 1 : 0;
+    void removeCall(int weight, boolean hasMessage) {
+        size -= weight;
+        messageCount += hasMessage ? weight : 0;
     }
 
     boolean isFull(long nowNanos) {

@@ -1,5 +1,7 @@
 package dev.tuvalu.frontend.grpc;
 
+import dev.tuvalu.frontend.admission.BulkExecutor;
+import dev.tuvalu.api.v1.ScoreBatchRequest;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -27,7 +29,10 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
     record Method<Q extends Message, R extends Message>(
             Operation<Q, R> operation, Descriptor requestType, Parser<Q> parser, int maxMessageBytes) {
         Method {
-            parser = DiscardUnknownFieldsParser.wrap(parser);
+            parser = DiscardUnknownFieldsParser.wrap(parser); }
+
+        boolean isScoreBatch() {
+            return requestType.equals(ScoreBatchRequest.getDescriptor());
         }
     }
 
@@ -37,7 +42,7 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
     private volatile boolean hasResponse;
 
     GrpcCall(Method<Q, R> method, ServerCall<Q, R> call, Admission admission, ConnectionGuard connection) {
-        super(method.operation(), admission, connection);
+        super(method.operation(), admission, connection, method.isScoreBatch() ? BulkExecutor.MAX_INLINE_BATCH_BYTES : BulkExecutor.MAX_INLINE_BYTES);
         this.method = method;
         this.call = call;
     }

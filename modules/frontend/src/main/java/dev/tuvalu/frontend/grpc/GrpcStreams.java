@@ -1,5 +1,6 @@
 package dev.tuvalu.frontend.grpc;
 
+import dev.tuvalu.api.Limits;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.Message;
@@ -52,7 +53,10 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
         GrpcCall<?, ?> call;
 
         boolean isStarted;
-        boolean isInBacklog;
+        /** 0 once the call has left the backlog. */
+int backlogWeight;
+
+
         int serviceBytes;
     }
 
@@ -80,6 +84,8 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
         this.admission = admission;
         this.sheddableOperations = sheddableOperations;
         handler.decoder().frameListener(this);
+// Otherwise the buffer of partly received frames grows by 16 reads, and is copied each time that it does.
+handler.setDiscardAfterReads(1);
         handler.connection().addListener(new Http2ConnectionAdapter() {
             @Override
             public void onStreamHalfClosed(Http2Stream stream) {
@@ -111,8 +117,8 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
         }
         guard.markAuthenticated();
         startingStream.call = new GrpcCall<>(method, call, admission, guard);
-        startingStream.isInBacklog = true;
-        backlog.addCall();
+        startingStream.backlogWeight = method.isScoreBatch() ? Limits.SCORE_BATCH_WEIGHT : 1;
+backlog.addCall(startingStream.backlogWeight);
     }
 
     @Override
@@ -186,9 +192,7 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
     }
 
     private void leaveBacklog(Stream stream, boolean hasMessage) {
-        if (stream.isInBacklog) {
-            stream.isInBacklog = false;
-            backlog.removeCall(hasMessage);
+        if (stream.backlogWeight > 0) { backlog.removeCall(stream.backlogWeight, hasMessage); stream.backlogWeight = 0;
             Objects.requireNonNull(shedder).handleBacklogDecrease();
         }
     }
@@ -212,7 +216,7 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
             GrpcCall<?, ?> call = stream.call;
             if (call != null && call.hasResponseBefore(expiredNanos)) {
                 guard.closeConnection();
-            } else if (call != null && stream.isInBacklog && call.getStartNanos() - expiredNanos < 0) {
+            } else if (call != null && stream.backlogWeight > 0 && call.getStartNanos() - expiredNanos < 0) {
                 call.refuseUpload(new TuvaluException(
                         ErrorCode.UNAVAILABLE,
                         "The request was not received within frontend.transfer_timeout (%d ms)"

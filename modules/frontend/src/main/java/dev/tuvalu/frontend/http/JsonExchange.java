@@ -1,5 +1,6 @@
 package dev.tuvalu.frontend.http;
 
+import dev.tuvalu.frontend.admission.BulkExecutor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.tuvalu.api.ErrorMessages;
@@ -26,7 +27,7 @@ public final class JsonExchange<Q, R extends Message> extends OperationCall<Q, R
 
     /** Throws if the head of {@code request} already shows that its body cannot be served. */
     JsonExchange(HttpRequest request, HttpRoute.Call<Q, R> route, Admission admission, ConnectionGuard connection) {
-        super(route.operation(), admission, connection);
+        super(route.operation(), admission, connection, BulkExecutor.MAX_INLINE_BYTES);
         this.route = route;
         contentLength = HttpUtil.getContentLength(request, 0L);
         validateLength(ByteString.EMPTY);

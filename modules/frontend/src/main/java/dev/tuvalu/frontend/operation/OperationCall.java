@@ -1,5 +1,7 @@
 package dev.tuvalu.frontend.operation;
 
+import dev.tuvalu.frontend.admission.RequestBody;
+import dev.tuvalu.frontend.admission.BulkExecutor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
@@ -45,13 +47,17 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     private final Admission admission;
     private final ConnectionGuard connection;
     private final Reservation reservation;
+private final int maxInlineBytes;
     private final long startNanos = System.nanoTime();
     private final AtomicInteger holderCount = new AtomicInteger(1);
     private State state = State.RECEIVING;
-    private ByteString body = ByteString.EMPTY;
+    private final RequestBody body;
     private long uploadBytes;
 
-    public OperationCall(Operation<Q, R> operation, Admission admission, ConnectionGuard connection) {
+    /** A request or a response of more than {@code maxInlineBytes} is processed by the {@link BulkExecutor}. */
+public OperationCall(Operation<Q, R> operation, Admission admission, ConnectionGuard connection, int maxInlineBytes) {
+this.maxInlineBytes = maxInlineBytes;
+body = new RequestBody(admission.getThreadLoad(connection.getLoop()).getBodyBuffers(), maxInlineBytes);
         this.operation = operation;
         this.admission = admission;
         this.connection = connection;
@@ -63,7 +69,8 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
 
     public abstract boolean isCompressed(ByteString completeBody);
 
-    public abstract Q decodeRequest(ByteString completeBody) throws IOException;
+    /** The result must not refer to {@code completeBody}, whose memory is reused. */
+public abstract Q decodeRequest(ByteString completeBody) throws IOException;
 
     public abstract boolean isJson();
 
@@ -98,14 +105,14 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
         reservation.addBytes(byteCount);
     }
 
-    /** Copies a part of the body to the heap, because a retained slice would pin the whole read buffer. */
+    
     public final void appendBody(ByteBuf content, boolean isLast) {
         if (state != State.RECEIVING) {
             return;
         }
         try {
-            body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(content)));
-            long declaredBytes = validateLength(body);
+            body.appendBytes(content);
+long declaredBytes = validateLength(body.getBytes());
             if (isLast) {
                 startRequest();
             } else {
@@ -153,8 +160,9 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
 
     /** A large body reserves its declared length, so that concurrent ones do not all fail halfway. */
     private void reserveUpload(long declaredBytes) {
+int receivedBytes = body.getBytes().size();
         long sizeBytes =
-                UPLOAD_OVERHEAD_BYTES + (body.size() > Reservation.MAX_SMALL_BYTES ? declaredBytes : body.size());
+                UPLOAD_OVERHEAD_BYTES + (receivedBytes > Reservation.MAX_SMALL_BYTES ? declaredBytes : receivedBytes);
         if (sizeBytes > uploadBytes) {
             if (uploadBytes == 0) {
                 connection.recordProgress();
@@ -166,7 +174,7 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
 
     private void endUpload(State nextState) {
         state = nextState;
-        body = ByteString.EMPTY;
+body.clear();
         if (uploadBytes > 0) {
             admission.uploads.releaseUpload(this);
         }
@@ -177,13 +185,17 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
                 && !admission.getThreadLoad(connection.getLoop()).tryAdmitRequest(connection, System.nanoTime())) {
             throw admission.threadOverload;
         }
-        ByteString completeBody = body;
-        reservation.addBytes(Math.max(Reservation.MIN_BYTES, completeBody.size()));
+        reservation.addBytes(Math.max(Reservation.MIN_BYTES, body.getBytes().size()));
+        boolean isInline = body.getBytes().size() <= maxInlineBytes && !isCompressed(body.getBytes());
+        // No other call can reuse the body's buffer before this thread has decoded it.
+        ByteString completeBody = isInline ? body.getBytes() : body.detachBytes();
         endUpload(State.RUNNING);
         holderCount.incrementAndGet();
-        admission.bulkExecutor.executeBySize(
-                isCompressed(completeBody) ? Integer.MAX_VALUE : completeBody.size(),
-                () -> executeRequest(completeBody));
+        if (isInline) {
+            executeRequest(completeBody);
+        } else {
+            admission.bulkExecutor.execute(() -> executeRequest(completeBody));
+        }
     }
 
     private void executeRequest(ByteString completeBody) {
@@ -194,11 +206,12 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
                         ErrorCode.UNAVAILABLE, "The node was paused after it had read the request; send it again");
             }
             var _ = operation.executeRequest(request, reservation, isJson()).whenComplete((response, error) -> {
-                if (error == null) {
-                    admission.bulkExecutor.executeBySize(
-                            response.getSerializedSize(), () -> completeRequest(request, response));
-                } else {
+                if (error != null) {
                     failRequest(error);
+                } else if (response.getSerializedSize() > maxInlineBytes) {
+                    admission.bulkExecutor.execute(() -> completeRequest(request, response));
+                } else {
+                    completeRequest(request, response);
                 }
             });
         } catch (IOException error) {

@@ -12,12 +12,12 @@ class ConnectionBacklogTest {
     void holdsTheMessagesOfOneWindowWithinItsBounds(int messageCount, int windowCount, int expectedLimit) {
         var backlog = new ConnectionBacklog(0);
         for (int message = 0; message < messageCount; message++) {
-            backlog.addCall();
-            backlog.removeCall(true);
+            backlog.addCall(1);
+            backlog.removeCall(1, true);
         }
 
         while (!backlog.isFull(windowCount * WINDOW_NANOS)) {
-            backlog.addCall();
+            backlog.addCall(1);
         }
 
         assertThat(backlog.getSize()).isEqualTo(expectedLimit);

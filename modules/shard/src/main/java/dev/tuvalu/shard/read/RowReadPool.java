@@ -1,5 +1,6 @@
 package dev.tuvalu.shard.read;
 
+import org.jspecify.annotations.Nullable;
 import dev.tuvalu.core.data.Schema;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -13,6 +14,12 @@ public final class RowReadPool {
     private static final int MAX_IDLE_WEIGHTS = 256 << 10;
 
     private final Schema schema;
+
+/** A read that finishes on the thread that began it stays in that core's cache. */
+@SuppressWarnings("ThreadLocalUsage") // The buffers depend on this node's schema.
+private final ThreadLocal<@Nullable RowRead[]> threadReads = ThreadLocal.withInitial(() -> new RowRead[1]);
+
+
     private final Deque<RowRead> idleReads = new ConcurrentLinkedDeque<>();
     private final AtomicInteger idleCount = new AtomicInteger();
 
@@ -22,17 +29,28 @@ public final class RowReadPool {
 
     /** Returns a read without keys. */
     public RowRead acquireRead() {
-        RowRead read = idleReads.pollFirst();
+        @Nullable RowRead[] threadRead = threadReads.get();
+        RowRead read = threadRead[0];
+        threadRead[0] = null;
         if (read == null) {
-            return new RowRead(schema);
+            read = idleReads.pollFirst();
+            if (read == null) {
+                return new RowRead(schema);
+            }
+            idleCount.decrementAndGet();
         }
-        idleCount.decrementAndGet();
         read.getKeys().clear();
         return read;
     }
 
     public void releaseRead(RowRead read) {
-        if (idleCount.get() < MAX_IDLE_READS && read.getRows().getWeights().length <= MAX_IDLE_WEIGHTS) {
+        if (read.getRows().getWeights().length > MAX_IDLE_WEIGHTS) {
+            return;
+        }
+        @Nullable RowRead[] threadRead = threadReads.get();
+        if (threadRead[0] == null) {
+            threadRead[0] = read;
+        } else if (idleCount.get() < MAX_IDLE_READS) {
             idleCount.incrementAndGet();
             idleReads.addFirst(read);
         }
