@@ -38,14 +38,21 @@ public final class KeyBatch {
 
     /** Adds a key whose {@link #hashKey} the caller already has. */
     public void add(int feature, long id, long hash) {
-        if (size == ids.length) {
-            features = Arrays.copyOf(features, size * 2);
-            ids = Arrays.copyOf(ids, size * 2);
-            hashes = Arrays.copyOf(hashes, size * 2);
-        }
-        features[size] = (byte) feature;
+        reserveKeys(size + 1);
+features[size] = (byte) feature;
         hashes[size] = hash;
         ids[size++] = id;
+    }
+
+    /** Adds the first {@code count} of {@code newIds}. */
+    public void addAll(int feature, long[] newIds, int count) {
+        reserveKeys(size + count);
+        Arrays.fill(features, size, size + count, (byte) feature);
+        System.arraycopy(newIds, 0, ids, size, count);
+        for (int index = 0; index < count; index++) {
+            hashes[size + index] = hashKey(feature, newIds[index]);
+        }
+        size += count;
     }
 
     public void clear() {
@@ -69,6 +76,14 @@ public final class KeyBatch {
     }
 
     public int getShard(int index, int shardCount) {
-        return selectShard(hashes[index], shardCount);
+        return selectShard(hashes[index], shardCount); }
+
+    private void reserveKeys(int keyCount) {
+        if (keyCount > ids.length) {
+            int capacity = Math.max(keyCount, 2 * ids.length);
+            features = Arrays.copyOf(features, capacity);
+            ids = Arrays.copyOf(ids, capacity);
+            hashes = Arrays.copyOf(hashes, capacity);
+        }
     }
 }

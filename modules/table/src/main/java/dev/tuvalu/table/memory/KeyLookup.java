@@ -21,24 +21,25 @@ public final class KeyLookup {
     /** Keys with longer probe sequences are looked up one at a time. */
     private static final int MAX_PROBE_ROUNDS = 8;
 
-    /** Each key may add the row of a second matching tag after the block's own entries. */
-    private static final int MAX_CANDIDATES = 2 * BLOCK_SIZE;
-
     private static final IndexDescriptors NO_DESCRIPTORS = new IndexDescriptors(1);
 
-    private final long[] hashes = new long[MAX_CANDIDATES];
-    private final int[] shards = new int[MAX_CANDIDATES];
+    private final long[] hashes = new long[BLOCK_SIZE];
+    private final int[] shards = new int[BLOCK_SIZE];
     private final long[] descriptors = new long[BLOCK_SIZE];
+    private final long[] repeatedTags = new long[BLOCK_SIZE];
+    private final long[] headers = new long[BLOCK_SIZE];
+
     /** The offsets of the keys whose next bucket must be probed. */
     private final int[] pendingOffsets = new int[BLOCK_SIZE];
-    /** The row index of each key's first matching tag, or a negative number. */
-    private final int[] rowIndexes = new int[MAX_CANDIDATES];
 
-    private final int[] positions = new int[MAX_CANDIDATES];
-    private final int[] pageEntries = new int[MAX_CANDIDATES];
+    /** The row index of each key's first matching tag, or a negative number. */
+private final int[] rowIndexes = new int[BLOCK_SIZE];
+
+private final int[] positions = new int[BLOCK_SIZE];
+private final int[] pageEntries = new int[BLOCK_SIZE];
 
     /** The address of each key's current bucket, and later of its row. */
-    private final long[] addresses = new long[MAX_CANDIDATES];
+    private final long[] addresses = new long[BLOCK_SIZE];
 
     private final long[] insertionAddresses = new long[BLOCK_SIZE];
 
@@ -46,7 +47,6 @@ public final class KeyLookup {
     private IndexDescriptors[] descriptorTables = new IndexDescriptors[0];
 
     private long[][] pageTables = new long[0][];
-    private int candidateCount;
 
     /** Receives the prefetching loads, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
@@ -64,11 +64,12 @@ public final class KeyLookup {
      */
     public void findRows(@Nullable RowStore[] storesByShard, RowFormat format, KeyBatch keys, int start, int count) {
         RowPages anyPages = collectTables(storesByShard);
-        locateBuckets(keys, start, count);
-        prefetchBuckets(count);
+        loadDescriptors(keys, start, count);
+        locateBuckets(count);
+        loadHeaders(count);
         probeBuckets(count);
-        locateCandidates(anyPages, candidateCount);
-        prefetchRows(addresses, candidateCount, format);
+        locateCandidates(anyPages, count);
+        prefetchRows(addresses, count, format);
         verifyCandidates(storesByShard, format, keys, start, count);
     }
 
@@ -123,50 +124,40 @@ public final class KeyLookup {
         return checkNotNull(pages, "storesByShard has no store");
     }
 
-    private void locateBuckets(KeyBatch keys, int start, int count) {
+    /** No fence is needed: a reader discards its result if the writer has changed any row meanwhile. */
+    private void loadDescriptors(KeyBatch keys, int start, int count) {
         IndexDescriptors[] tables = descriptorTables;
         for (int offset = 0; offset < count; offset++) {
             long hash = keys.getHash(start + offset);
             hashes[offset] = hash;
             int shard = KeyBatch.selectShard(hash, tables.length);
             shards[offset] = shard;
-            descriptors[offset] = tables[shard].getAddress(hash);
-        }
-        // No fence is needed: a reader discards its result if the writer has changed any row meanwhile.
+            descriptors[offset] = tables[shard].getAddress(hash); }
+for (int offset = 0; offset < count; offset++) { descriptors[offset] = NativeMemory.getLong(descriptors[offset]); }
+    }
+
+    private void locateBuckets(int count) {
         for (int offset = 0; offset < count; offset++) {
-            descriptors[offset] = NativeMemory.getLong(descriptors[offset]);
-        }
-        for (int offset = 0; offset < count; offset++) {
+            long indexHash = KeyBatch.hashForIndex(hashes[offset]);
             long descriptor = descriptors[offset];
-            addresses[offset] =
-                    SegmentIndex.getBucketAddress(descriptor, SegmentIndex.getHomeBucket(descriptor, hashes[offset]));
+            addresses[offset] = SegmentIndex.getBucketAddress(descriptor, SegmentIndex.selectBucket(descriptor, indexHash));
+            repeatedTags[offset] = SegmentIndex.repeatTag(indexHash);
         }
     }
 
-    private void prefetchBuckets(int count) {
-        int sink = 0;
+    private void loadHeaders(int count) {
         for (int offset = 0; offset < count; offset++) {
-            sink += NativeMemory.getByte(addresses[offset]);
+            headers[offset] = NativeMemory.getLong(addresses[offset]);
         }
-        prefetchSink = sink;
     }
 
     private void probeBuckets(int count) {
-        candidateCount = count;
-        int pendingCount = 0;
-        for (int offset = 0; offset < count; offset++) {
+        for (int offset = 0; offset < count; offset++) { probeBucket(offset); } int pendingCount = 0; for (int offset = 0; offset < count; offset++) {
             pendingOffsets[pendingCount] = offset;
-            pendingCount += probeBucket(offset);
+            pendingCount += countNextBucket(offset);
         }
         for (int round = 1; round < MAX_PROBE_ROUNDS && pendingCount > 0; round++) {
-            int remainingCount = 0;
-            for (int index = 0; index < pendingCount; index++) {
-                int offset = pendingOffsets[index];
-                addresses[offset] = SegmentIndex.getNextBucketAddress(descriptors[offset], addresses[offset]);
-                pendingOffsets[remainingCount] = offset;
-                remainingCount += probeBucket(offset);
-            }
-            pendingCount = remainingCount;
+            pendingCount = probeNextBuckets(pendingCount);
         }
         // Any row serves as the candidate of an unfinished key: a mismatch leads to a full lookup.
         for (int index = 0; index < pendingCount; index++) {
@@ -174,21 +165,31 @@ public final class KeyLookup {
         }
     }
 
-    /** Probes a key's current bucket, and returns 1 if its next bucket must be probed too, or else 0. */
-    private int probeBucket(int offset) {
-        long address = addresses[offset];
-        long header = NativeMemory.getLong(address);
-        long slots = SegmentIndex.matchSlots(header, hashes[offset]);
-        int missMask = (int) ((slots - 1) >> 63);
-        rowIndexes[offset] = SegmentIndex.getRowIndex(address, slots) | missMask;
-        long otherSlots = slots & (slots - 1);
-        if (otherSlots != 0) {
-            // The first tag may be another key's. The full lookup that follows then finds this row in the cache.
-            hashes[candidateCount] = hashes[offset];
-            shards[candidateCount] = shards[offset];
-            rowIndexes[candidateCount++] = SegmentIndex.getRowIndex(address, otherSlots);
+    /** Returns the number of keys that remain pending. */
+private int probeNextBuckets(int pendingCount) {
+        for (int index = 0; index < pendingCount; index++) {
+            int offset = pendingOffsets[index];
+            addresses[offset] = SegmentIndex.getNextBucketAddress(descriptors[offset], addresses[offset]);
+            headers[offset] = NativeMemory.getLong(addresses[offset]);
         }
-        return (missMask & -SegmentIndex.getOverflowCount(header)) >>> 31;
+        int remainingCount = 0;
+        for (int index = 0; index < pendingCount; index++) {
+            int offset = pendingOffsets[index];
+            probeBucket(offset);
+            pendingOffsets[remainingCount] = offset;
+            remainingCount += countNextBucket(offset);
+        }
+        return remainingCount;
+    }
+
+    private void probeBucket(int offset) {
+        long slots = SegmentIndex.matchTags(headers[offset], repeatedTags[offset]);
+        rowIndexes[offset] = SegmentIndex.getRowIndex(addresses[offset], slots) | (int) ((slots - 1) >> 63);
+    }
+
+    /** Returns 1 if the key's next bucket must be probed too, or else 0. */
+private int countNextBucket(int offset) {
+        return (rowIndexes[offset] & -SegmentIndex.getOverflowCount(headers[offset])) >>> 31;
     }
 
     /** The stores share the arithmetic of {@code pages}, and differ only in their page tables. */

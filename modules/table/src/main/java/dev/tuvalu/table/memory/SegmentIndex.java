@@ -66,7 +66,12 @@ public final class SegmentIndex {
     }
 
     public static int getHomeBucket(long descriptor, long hash) {
-        return (int) (((KeyBatch.hashForIndex(hash) >>> 32) * getBucketCount(descriptor)) >>> 32);
+        return selectBucket(descriptor, KeyBatch.hashForIndex(hash));
+    }
+
+    /** {@code indexHash} is the {@link KeyBatch#hashForIndex} of the key's hash. */
+    static int selectBucket(long descriptor, long indexHash) {
+        return (int) (((indexHash >>> 32) * getBucketCount(descriptor)) >>> 32);
     }
 
     static int getNextBucket(long descriptor, int bucket) {
@@ -86,7 +91,17 @@ public final class SegmentIndex {
 
     /** Returns a mask with one bit for each slot whose tag matches {@code hash}. */
     public static long matchSlots(long header, long hash) {
-        return findEmptySlots(header ^ computeTag(hash) * TAG_LOW_BITS);
+        return matchTags(header, repeatTag(KeyBatch.hashForIndex(hash)));
+    }
+
+    /** Returns the key's tag in every slot of a header. */
+    static long repeatTag(long indexHash) {
+        return selectTag(indexHash) * TAG_LOW_BITS;
+    }
+
+    /** Like {@link #matchSlots}, for the result of {@link #repeatTag}. */
+    static long matchTags(long header, long repeatedTag) {
+        return findEmptySlots(header ^ repeatedTag);
     }
 
     static int getOverflowCount(long header) {
@@ -109,7 +124,7 @@ public final class SegmentIndex {
                 NativeMemory.putShort(rowIndexAddress, rowIndex);
                 NativeMemory.putByte(rowIndexAddress + Short.BYTES, rowIndex >>> Short.SIZE);
                 VarHandle.storeStoreFence();
-                NativeMemory.putLong(address, header | computeTag(hash) << getTagShift(slots));
+                NativeMemory.putLong(address, header | selectTag(KeyBatch.hashForIndex(hash)) << getTagShift(slots));
                 return;
             }
             adjustOverflowCount(address, header, 1);
@@ -143,8 +158,7 @@ public final class SegmentIndex {
         return (int) descriptor & ((1 << BUCKET_COUNT_BITS) - 1);
     }
 
-    private static long computeTag(long hash) {
-        return Math.max(1, (int) KeyBatch.hashForIndex(hash) & 0xFF);
+    private static long selectTag(long indexHash) { return Math.max(1, (int) indexHash & 0xFF);
     }
 
     private static long findEmptySlots(long header) {
