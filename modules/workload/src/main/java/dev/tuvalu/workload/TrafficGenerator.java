@@ -103,11 +103,23 @@ public final class TrafficGenerator {
 
     /** Fills three columns of equal length with resident candidates, which have the same skew as events. */
     public void fillCandidates(long[] clipIds, long[] authorIds, long[] categoryIds) {
+        // The processor overlaps the iterations of short loops. Until its last loop, a column holds indexes.
+        long[] clipIndexes = categoryIds;
         for (int index = 0; index < clipIds.length; index++) {
-            setClipIds(random.nextDouble() < mix.viralShare() ? getViralClipIndex() : selectClipIndex());
-            clipIds[index] = ids[CLIP];
-            authorIds[index] = ids[AUTHOR];
-            categoryIds[index] = ids[CATEGORY];
+            clipIndexes[index] = random.nextDouble() < mix.viralShare() ? getViralClipIndex() : selectClipIndex();
+        }
+        for (int index = 0; index < clipIds.length; index++) {
+            clipIds[index] = population.getId(CLIP, clipIndexes[index]);
+        }
+        for (int index = 0; index < clipIds.length; index++) {
+            authorIds[index] = selectAuthorIndex(clipIndexes[index], clipIds[index]);
+        }
+        for (int index = 0; index < clipIds.length; index++) {
+            categoryIds[index] = population.getCategoryIndex(clipIndexes[index], clipIds[index]);
+        }
+        for (int index = 0; index < clipIds.length; index++) {
+            authorIds[index] = population.getId(AUTHOR, authorIds[index]);
+            categoryIds[index] = population.getId(CATEGORY, categoryIds[index]);
         }
     }
 

@@ -27,12 +27,11 @@ import java.util.stream.IntStream;
 
 /** Sends the scoring requests, each with newly drawn candidates, through the routing client or to each replica in turn. */
 final class ScoreLoad {
-    /**
-     * Starting a call can take 80 us on a busy machine, and a thread needs idle time to recover from being descheduled.
-     */
-    private static final double MAX_THREAD_REQUEST_RATE = 7_000;
+    /** A request takes up to 20 us in a batch and 80 us alone, and a thread needs idle time to recover from being descheduled. */
+    private static final double MAX_THREAD_REQUEST_RATE = 15_000;
 
-    private static final double MAX_THREAD_CANDIDATE_RATE = 1_400_000;
+    private static final double MAX_THREAD_UNBATCHED_RATE = 7_000;
+    private static final double MAX_THREAD_CANDIDATE_RATE = 3_000_000;
 
     /** Bounds the memory of pending requests during overload. Further requests fail without being sent. */
     private static final int MAX_PENDING_REQUESTS = 15_000;
@@ -52,7 +51,7 @@ final class ScoreLoad {
     }
 
     void startLoad(Pacer pacer) {
-        double maxThreadRate = Math.min(MAX_THREAD_REQUEST_RATE, MAX_THREAD_CANDIDATE_RATE / candidateCount);
+        double maxThreadRate = Math.min(context.settings().failover() ? MAX_THREAD_REQUEST_RATE : MAX_THREAD_UNBATCHED_RATE, MAX_THREAD_CANDIDATE_RATE / candidateCount);
         var uniformShares = new TreeMap<>(context.settings().scoreUniformShares());
         pacer.startSchedule("scores", (double) context.settings().scoreRate(), maxThreadRate, thread -> {
             TrafficGenerator generator = context.createGenerator("scores-" + thread);
