@@ -1,7 +1,5 @@
 package dev.tuvalu.client;
 
-import dev.tuvalu.api.v1.ScoreBatchRequest;
-import dev.tuvalu.api.Limits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -9,8 +7,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.GrpcErrors;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.AdminGrpc;
+import dev.tuvalu.api.v1.ScoreBatchRequest;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
@@ -159,10 +159,12 @@ final class GrpcChannel implements AutoCloseable {
     private final class ResponseListener<R> extends ClientCall.Listener<R> {
         private final CompletableFuture<R> result = new CompletableFuture<>();
         private final CallLimiter limiter;
-private final int weight;
+        private final int weight;
         private @Nullable R response;
 
-        ResponseListener(CallLimiter limiter, int weight) { this.limiter = limiter; this.weight = weight;
+        ResponseListener(CallLimiter limiter, int weight) {
+            this.limiter = limiter;
+            this.weight = weight;
         }
 
         @Override

@@ -1,11 +1,11 @@
 package dev.tuvalu.client;
 
-import io.netty.channel.EventLoop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import io.netty.channel.EventLoop;
 import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timeout;
 import io.netty.util.concurrent.DefaultThreadFactory;

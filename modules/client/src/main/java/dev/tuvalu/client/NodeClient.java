@@ -42,7 +42,6 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Calls exactly one node, without retries. A call beyond a connection's bound fails at once with OVERLOADED. */
 public final class NodeClient implements NodeCalls {

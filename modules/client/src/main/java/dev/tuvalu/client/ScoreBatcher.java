@@ -1,8 +1,5 @@
 package dev.tuvalu.client;
 
-import java.util.function.Predicate;
-import java.util.function.IntSupplier;
-import java.util.concurrent.CopyOnWriteArrayList;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
@@ -13,7 +10,10 @@ import dev.tuvalu.api.v1.ScoreResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,23 +47,26 @@ final class ScoreBatcher {
         final ScoreBatchRequest.Builder requests = ScoreBatchRequest.newBuilder();
         final List<CompletableFuture<ScoreResponse>> results = new ArrayList<>();
         final long deadlineNanos;
-int sizeBytes;
+        int sizeBytes;
 
- Batch(Endpoint endpoint, long deadlineNanos) { this.endpoint = endpoint; this.deadlineNanos = deadlineNanos;
+        Batch(Endpoint endpoint, long deadlineNanos) {
+            this.endpoint = endpoint;
+            this.deadlineNanos = deadlineNanos;
         }
     }
 
     private final ClientRuntime runtime;
-private final IntSupplier dimension;
+    private final IntSupplier dimension;
     private final AtomicInteger pendingCount = new AtomicInteger();
     /** At most one per replica, the oldest first. Only retries and hedges open a second one. */
-private final List<Batch> openBatches = new CopyOnWriteArrayList<>();
-
+    private final List<Batch> openBatches = new CopyOnWriteArrayList<>();
 
     private long lastAttemptNanos;
     private long meanIntervalNanos = 2 * MAX_INTERVAL_NANOS;
 
-    ScoreBatcher(ClientRuntime runtime, IntSupplier dimension) { this.runtime = runtime; this.dimension = dimension;
+    ScoreBatcher(ClientRuntime runtime, IntSupplier dimension) {
+        this.runtime = runtime;
+        this.dimension = dimension;
         lastAttemptNanos = runtime.getNanos();
     }
 

@@ -71,7 +71,8 @@ public final class TuvaluClient implements AutoCloseable {
         ingestBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
         readBytes = new ByteBudget("maxInFlightBytes", settings.maxInFlightBytes());
         retryHorizon = new RetryHorizon(runtime, tracker::getHorizonPeriod, tracker::estimateUnixMillis);
-        batcher = new ScoreBatcher(runtime, () -> tracker.getResolvedTopology().topology().getDimension());
+        batcher = new ScoreBatcher(
+                runtime, () -> tracker.getResolvedTopology().topology().getDimension());
         scoreRouter = new ReadRouter<>(
                 runtime, settings, () -> tracker.getResolvedTopology().replicas(), ScoreResponse::getAgeMs);
         rowsRouter = new ReadRouter<>(
@@ -225,13 +226,13 @@ public final class TuvaluClient implements AutoCloseable {
         // A separate future releases the bytes before the caller's callbacks run, and leaves errors unwrapped.
         var result = new CompletableFuture<R>();
         Futures.addCallback(RetryingCall.startCall(runtime, policy, listener, operation), (response, error) -> {
-                    budget.releaseBytes((long) sizeBytes + CALL_OVERHEAD_BYTES);
-                    if (error == null) {
-                        result.complete(response);
-                    } else {
-                        result.completeExceptionally(error);
-                    }
-                });
+            budget.releaseBytes((long) sizeBytes + CALL_OVERHEAD_BYTES);
+            if (error == null) {
+                result.complete(response);
+            } else {
+                result.completeExceptionally(error);
+            }
+        });
         return result;
     }
 

@@ -1,7 +1,5 @@
 package dev.tuvalu.client;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -19,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ScoreBatcherTest {
     private static final ScoreRequest REQUEST = createRequest(600);
@@ -29,7 +29,7 @@ class ScoreBatcherTest {
     private final List<Runnable> timers = new ArrayList<>();
     private long nowNanos;
     private long windowNanos;
-private int dimension = 16;
+    private int dimension = 16;
 
     private final NodeCalls node = Reflection.newProxy(NodeCalls.class, (_, _, arguments) -> {
         calls.add(new Call(arguments[0], new CompletableFuture<>()));
@@ -69,8 +69,8 @@ private int dimension = 16;
         assertThat(windowNanos).isEqualTo(500_000);
 
         IntStream.range(0, 7).forEach(_ -> startAttempt(1_000));
-timers.getFirst().run();
-startAttempt(1_000);
+        timers.getFirst().run();
+        startAttempt(1_000);
         assertThat(windowNanos).isEqualTo(1_000_000);
 
         IntStream.range(0, 100).forEach(_ -> startAttempt(1_000));
@@ -111,7 +111,9 @@ startAttempt(1_000);
         var other = new Endpoint(runtime, "second");
         assertThat(openBatch()).isNotDone();
 
-        IntStream.range(0, 2).forEach(_ -> assertThat(batcher.scoreCandidates(other, REQUEST)).isNotDone());
+        IntStream.range(0, 2)
+                .forEach(
+                        _ -> assertThat(batcher.scoreCandidates(other, REQUEST)).isNotDone());
         timers.forEach(Runnable::run);
 
         assertThat(calls).extracting(Call::request).containsExactly(createBatch(1), createBatch(2));
@@ -142,10 +144,10 @@ startAttempt(1_000);
         assertThat(selector.selectEndpoint(endpoint, List.of())).isSameAs(other);
         assertThat(selector.selectEndpoint(other, List.of(endpoint))).isSameAs(other);
 
-var third = new Endpoint(runtime, "third");
-assertThat(selector.selectEndpoint(third, List.of(third))).isSameAs(endpoint);
-other.setZone("b");
-assertThat(selector.selectEndpoint(third, List.of(third))).isSameAs(other);
+        var third = new Endpoint(runtime, "third");
+        assertThat(selector.selectEndpoint(third, List.of(third))).isSameAs(endpoint);
+        other.setZone("b");
+        assertThat(selector.selectEndpoint(third, List.of(third))).isSameAs(other);
     }
 
     @Test

@@ -35,7 +35,8 @@ final class ColumnDeduplicator {
             columnIds[index] = column.getIds(index);
         }
         int distinctCount = numberIds(idCount, slotCount, keys.getSize(), keyIndexes, offset);
-keys.addAll(feature, distinctIds, distinctCount); }
+        keys.addAll(feature, distinctIds, distinctCount);
+    }
 
     /** Returns the number of distinct IDs. Repeats are unpredictable, so masks replace the branches. */
     private int numberIds(int idCount, int slotCount, int firstKeyIndex, int[] keyIndexes, int offset) {

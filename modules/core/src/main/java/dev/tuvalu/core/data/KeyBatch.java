@@ -39,7 +39,7 @@ public final class KeyBatch {
     /** Adds a key whose {@link #hashKey} the caller already has. */
     public void add(int feature, long id, long hash) {
         reserveKeys(size + 1);
-features[size] = (byte) feature;
+        features[size] = (byte) feature;
         hashes[size] = hash;
         ids[size++] = id;
     }
@@ -76,7 +76,8 @@ features[size] = (byte) feature;
     }
 
     public int getShard(int index, int shardCount) {
-        return selectShard(hashes[index], shardCount); }
+        return selectShard(hashes[index], shardCount);
+    }
 
     private void reserveKeys(int keyCount) {
         if (keyCount > ids.length) {

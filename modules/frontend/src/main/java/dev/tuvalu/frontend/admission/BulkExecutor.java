@@ -27,8 +27,6 @@ public final class BulkExecutor implements Executor, AutoCloseable {
                 new ThreadPoolExecutor.DiscardPolicy());
     }
 
-    
-
     @Override
     public void execute(Runnable task) {
         pool.execute(task);

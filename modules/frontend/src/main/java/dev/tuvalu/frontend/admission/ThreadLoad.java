@@ -29,7 +29,7 @@ public final class ThreadLoad {
     private final RetryBudget headerRefusals =
             new RetryBudget(HEADER_REFUSALS_PER_SECOND, HEADER_REFUSALS_PER_SECOND, System::nanoTime);
     private final RequestBody.Buffers bodyBuffers = new RequestBody.Buffers();
-private long roundStartNanos;
+    private long roundStartNanos;
     private int requestCount;
     private int connectionCount;
     private @Nullable ConnectionGuard lastConnection;

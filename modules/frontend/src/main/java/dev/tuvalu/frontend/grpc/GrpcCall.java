@@ -1,7 +1,5 @@
 package dev.tuvalu.frontend.grpc;
 
-import dev.tuvalu.frontend.admission.BulkExecutor;
-import dev.tuvalu.api.v1.ScoreBatchRequest;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -11,7 +9,9 @@ import com.google.protobuf.Parser;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.GrpcErrors;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.ScoreBatchRequest;
 import dev.tuvalu.frontend.admission.Admission;
+import dev.tuvalu.frontend.admission.BulkExecutor;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
 import dev.tuvalu.frontend.operation.Operation;
 import dev.tuvalu.frontend.operation.OperationCall;
@@ -29,7 +29,8 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
     record Method<Q extends Message, R extends Message>(
             Operation<Q, R> operation, Descriptor requestType, Parser<Q> parser, int maxMessageBytes) {
         Method {
-            parser = DiscardUnknownFieldsParser.wrap(parser); }
+            parser = DiscardUnknownFieldsParser.wrap(parser);
+        }
 
         boolean isScoreBatch() {
             return requestType.equals(ScoreBatchRequest.getDescriptor());
@@ -42,7 +43,11 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
     private volatile boolean hasResponse;
 
     GrpcCall(Method<Q, R> method, ServerCall<Q, R> call, Admission admission, ConnectionGuard connection) {
-        super(method.operation(), admission, connection, method.isScoreBatch() ? BulkExecutor.MAX_INLINE_BATCH_BYTES : BulkExecutor.MAX_INLINE_BYTES);
+        super(
+                method.operation(),
+                admission,
+                connection,
+                method.isScoreBatch() ? BulkExecutor.MAX_INLINE_BATCH_BYTES : BulkExecutor.MAX_INLINE_BYTES);
         this.method = method;
         this.call = call;
     }

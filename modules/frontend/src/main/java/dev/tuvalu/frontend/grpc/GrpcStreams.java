@@ -1,10 +1,10 @@
 package dev.tuvalu.frontend.grpc;
 
-import dev.tuvalu.api.Limits;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.Message;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.frontend.admission.Admission;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
@@ -54,8 +54,7 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
 
         boolean isStarted;
         /** 0 once the call has left the backlog. */
-int backlogWeight;
-
+        int backlogWeight;
 
         int serviceBytes;
     }
@@ -84,8 +83,8 @@ int backlogWeight;
         this.admission = admission;
         this.sheddableOperations = sheddableOperations;
         handler.decoder().frameListener(this);
-// Otherwise the buffer of partly received frames grows by 16 reads, and is copied each time that it does.
-handler.setDiscardAfterReads(1);
+        // Otherwise the buffer of partly received frames grows by 16 reads, and is copied each time that it does.
+        handler.setDiscardAfterReads(1);
         handler.connection().addListener(new Http2ConnectionAdapter() {
             @Override
             public void onStreamHalfClosed(Http2Stream stream) {
@@ -118,7 +117,7 @@ handler.setDiscardAfterReads(1);
         guard.markAuthenticated();
         startingStream.call = new GrpcCall<>(method, call, admission, guard);
         startingStream.backlogWeight = method.isScoreBatch() ? Limits.SCORE_BATCH_WEIGHT : 1;
-backlog.addCall(startingStream.backlogWeight);
+        backlog.addCall(startingStream.backlogWeight);
     }
 
     @Override
@@ -192,7 +191,9 @@ backlog.addCall(startingStream.backlogWeight);
     }
 
     private void leaveBacklog(Stream stream, boolean hasMessage) {
-        if (stream.backlogWeight > 0) { backlog.removeCall(stream.backlogWeight, hasMessage); stream.backlogWeight = 0;
+        if (stream.backlogWeight > 0) {
+            backlog.removeCall(stream.backlogWeight, hasMessage);
+            stream.backlogWeight = 0;
             Objects.requireNonNull(shedder).handleBacklogDecrease();
         }
     }

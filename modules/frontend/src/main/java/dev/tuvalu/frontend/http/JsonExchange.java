@@ -1,12 +1,12 @@
 package dev.tuvalu.frontend.http;
 
-import dev.tuvalu.frontend.admission.BulkExecutor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.frontend.admission.Admission;
+import dev.tuvalu.frontend.admission.BulkExecutor;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
 import dev.tuvalu.frontend.operation.OperationCall;
 import dev.tuvalu.request.JsonReader;

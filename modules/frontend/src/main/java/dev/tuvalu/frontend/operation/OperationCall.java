@@ -1,7 +1,5 @@
 package dev.tuvalu.frontend.operation;
 
-import dev.tuvalu.frontend.admission.RequestBody;
-import dev.tuvalu.frontend.admission.BulkExecutor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
@@ -9,11 +7,12 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.frontend.admission.Admission;
+import dev.tuvalu.frontend.admission.BulkExecutor;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
+import dev.tuvalu.frontend.admission.RequestBody;
 import dev.tuvalu.frontend.admission.Reservation;
 import dev.tuvalu.frontend.admission.UploadPool;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,7 +46,7 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     private final Admission admission;
     private final ConnectionGuard connection;
     private final Reservation reservation;
-private final int maxInlineBytes;
+    private final int maxInlineBytes;
     private final long startNanos = System.nanoTime();
     private final AtomicInteger holderCount = new AtomicInteger(1);
     private State state = State.RECEIVING;
@@ -55,9 +54,10 @@ private final int maxInlineBytes;
     private long uploadBytes;
 
     /** A request or a response of more than {@code maxInlineBytes} is processed by the {@link BulkExecutor}. */
-public OperationCall(Operation<Q, R> operation, Admission admission, ConnectionGuard connection, int maxInlineBytes) {
-this.maxInlineBytes = maxInlineBytes;
-body = new RequestBody(admission.getThreadLoad(connection.getLoop()).getBodyBuffers(), maxInlineBytes);
+    public OperationCall(
+            Operation<Q, R> operation, Admission admission, ConnectionGuard connection, int maxInlineBytes) {
+        this.maxInlineBytes = maxInlineBytes;
+        body = new RequestBody(admission.getThreadLoad(connection.getLoop()).getBodyBuffers(), maxInlineBytes);
         this.operation = operation;
         this.admission = admission;
         this.connection = connection;
@@ -70,7 +70,7 @@ body = new RequestBody(admission.getThreadLoad(connection.getLoop()).getBodyBuff
     public abstract boolean isCompressed(ByteString completeBody);
 
     /** The result must not refer to {@code completeBody}, whose memory is reused. */
-public abstract Q decodeRequest(ByteString completeBody) throws IOException;
+    public abstract Q decodeRequest(ByteString completeBody) throws IOException;
 
     public abstract boolean isJson();
 
@@ -105,14 +105,13 @@ public abstract Q decodeRequest(ByteString completeBody) throws IOException;
         reservation.addBytes(byteCount);
     }
 
-    
     public final void appendBody(ByteBuf content, boolean isLast) {
         if (state != State.RECEIVING) {
             return;
         }
         try {
             body.appendBytes(content);
-long declaredBytes = validateLength(body.getBytes());
+            long declaredBytes = validateLength(body.getBytes());
             if (isLast) {
                 startRequest();
             } else {
@@ -160,7 +159,7 @@ long declaredBytes = validateLength(body.getBytes());
 
     /** A large body reserves its declared length, so that concurrent ones do not all fail halfway. */
     private void reserveUpload(long declaredBytes) {
-int receivedBytes = body.getBytes().size();
+        int receivedBytes = body.getBytes().size();
         long sizeBytes =
                 UPLOAD_OVERHEAD_BYTES + (receivedBytes > Reservation.MAX_SMALL_BYTES ? declaredBytes : receivedBytes);
         if (sizeBytes > uploadBytes) {
@@ -174,7 +173,7 @@ int receivedBytes = body.getBytes().size();
 
     private void endUpload(State nextState) {
         state = nextState;
-body.clear();
+        body.clear();
         if (uploadBytes > 0) {
             admission.uploads.releaseUpload(this);
         }

@@ -6,8 +6,6 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +20,8 @@ class RequestBodyTest {
         Arrays.setAll(bodies, _ -> new RequestBody(buffers, MAX_BUFFERED_BYTES));
         var expectedBytes = new ByteString[bodies.length];
         Arrays.fill(expectedBytes, ByteString.EMPTY);
-        Map<ByteString, ByteString> detachedByExpected = new IdentityHashMap<>();
+        var detachedBodies = new ArrayList<ByteString>();
+        var expectedBodies = new ArrayList<ByteString>();
 
         for (int step = 0; step < 2000; step++) {
             int index = random.nextInt(bodies.length);
@@ -33,15 +32,14 @@ class RequestBodyTest {
             assertThat(bodies[index].getBytes()).isEqualTo(expectedBytes[index]);
             if (random.nextInt(5) == 0) {
                 if (random.nextBoolean()) {
-                    detachedByExpected.put(expectedBytes[index], bodies[index].detachBytes());
+                    detachedBodies.add(bodies[index].detachBytes());
+                    expectedBodies.add(expectedBytes[index]);
                 }
                 bodies[index].clear();
                 expectedBytes[index] = ByteString.EMPTY;
             }
         }
 
-        assertThat(new ArrayList<>(detachedByExpected.values()))
-                .isNotEmpty()
-                .isEqualTo(new ArrayList<>(detachedByExpected.keySet()));
+        assertThat(detachedBodies).isNotEmpty().isEqualTo(expectedBodies);
     }
 }

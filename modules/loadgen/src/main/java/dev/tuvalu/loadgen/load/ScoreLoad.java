@@ -51,7 +51,9 @@ final class ScoreLoad {
     }
 
     void startLoad(Pacer pacer) {
-        double maxThreadRate = Math.min(context.settings().failover() ? MAX_THREAD_REQUEST_RATE : MAX_THREAD_UNBATCHED_RATE, MAX_THREAD_CANDIDATE_RATE / candidateCount);
+        double maxThreadRate = Math.min(
+                context.settings().failover() ? MAX_THREAD_REQUEST_RATE : MAX_THREAD_UNBATCHED_RATE,
+                MAX_THREAD_CANDIDATE_RATE / candidateCount);
         var uniformShares = new TreeMap<>(context.settings().scoreUniformShares());
         pacer.startSchedule("scores", (double) context.settings().scoreRate(), maxThreadRate, thread -> {
             TrafficGenerator generator = context.createGenerator("scores-" + thread);

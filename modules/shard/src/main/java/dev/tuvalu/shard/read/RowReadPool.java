@@ -1,10 +1,10 @@
 package dev.tuvalu.shard.read;
 
-import org.jspecify.annotations.Nullable;
 import dev.tuvalu.core.data.Schema;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Reuses the buffers of finished reads, most recently used first so that they are still cached. Thread-safe. */
 public final class RowReadPool {
@@ -15,10 +15,9 @@ public final class RowReadPool {
 
     private final Schema schema;
 
-/** A read that finishes on the thread that began it stays in that core's cache. */
-@SuppressWarnings("ThreadLocalUsage") // The buffers depend on this node's schema.
-private final ThreadLocal<@Nullable RowRead[]> threadReads = ThreadLocal.withInitial(() -> new RowRead[1]);
-
+    /** A read that finishes on the thread that began it stays in that core's cache. */
+    @SuppressWarnings("ThreadLocalUsage") // The buffers depend on this node's schema.
+    private final ThreadLocal<@Nullable RowRead[]> threadReads = ThreadLocal.withInitial(() -> new RowRead[1]);
 
     private final Deque<RowRead> idleReads = new ConcurrentLinkedDeque<>();
     private final AtomicInteger idleCount = new AtomicInteger();

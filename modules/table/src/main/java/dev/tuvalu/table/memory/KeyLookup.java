@@ -33,10 +33,10 @@ public final class KeyLookup {
     private final int[] pendingOffsets = new int[BLOCK_SIZE];
 
     /** The row index of each key's first matching tag, or a negative number. */
-private final int[] rowIndexes = new int[BLOCK_SIZE];
+    private final int[] rowIndexes = new int[BLOCK_SIZE];
 
-private final int[] positions = new int[BLOCK_SIZE];
-private final int[] pageEntries = new int[BLOCK_SIZE];
+    private final int[] positions = new int[BLOCK_SIZE];
+    private final int[] pageEntries = new int[BLOCK_SIZE];
 
     /** The address of each key's current bucket, and later of its row. */
     private final long[] addresses = new long[BLOCK_SIZE];
@@ -132,15 +132,19 @@ private final int[] pageEntries = new int[BLOCK_SIZE];
             hashes[offset] = hash;
             int shard = KeyBatch.selectShard(hash, tables.length);
             shards[offset] = shard;
-            descriptors[offset] = tables[shard].getAddress(hash); }
-for (int offset = 0; offset < count; offset++) { descriptors[offset] = NativeMemory.getLong(descriptors[offset]); }
+            descriptors[offset] = tables[shard].getAddress(hash);
+        }
+        for (int offset = 0; offset < count; offset++) {
+            descriptors[offset] = NativeMemory.getLong(descriptors[offset]);
+        }
     }
 
     private void locateBuckets(int count) {
         for (int offset = 0; offset < count; offset++) {
             long indexHash = KeyBatch.hashForIndex(hashes[offset]);
             long descriptor = descriptors[offset];
-            addresses[offset] = SegmentIndex.getBucketAddress(descriptor, SegmentIndex.selectBucket(descriptor, indexHash));
+            addresses[offset] =
+                    SegmentIndex.getBucketAddress(descriptor, SegmentIndex.selectBucket(descriptor, indexHash));
             repeatedTags[offset] = SegmentIndex.repeatTag(indexHash);
         }
     }
@@ -152,7 +156,11 @@ for (int offset = 0; offset < count; offset++) { descriptors[offset] = NativeMem
     }
 
     private void probeBuckets(int count) {
-        for (int offset = 0; offset < count; offset++) { probeBucket(offset); } int pendingCount = 0; for (int offset = 0; offset < count; offset++) {
+        for (int offset = 0; offset < count; offset++) {
+            probeBucket(offset);
+        }
+        int pendingCount = 0;
+        for (int offset = 0; offset < count; offset++) {
             pendingOffsets[pendingCount] = offset;
             pendingCount += countNextBucket(offset);
         }
@@ -166,7 +174,7 @@ for (int offset = 0; offset < count; offset++) { descriptors[offset] = NativeMem
     }
 
     /** Returns the number of keys that remain pending. */
-private int probeNextBuckets(int pendingCount) {
+    private int probeNextBuckets(int pendingCount) {
         for (int index = 0; index < pendingCount; index++) {
             int offset = pendingOffsets[index];
             addresses[offset] = SegmentIndex.getNextBucketAddress(descriptors[offset], addresses[offset]);
@@ -188,7 +196,7 @@ private int probeNextBuckets(int pendingCount) {
     }
 
     /** Returns 1 if the key's next bucket must be probed too, or else 0. */
-private int countNextBucket(int offset) {
+    private int countNextBucket(int offset) {
         return (rowIndexes[offset] & -SegmentIndex.getOverflowCount(headers[offset])) >>> 31;
     }
 

@@ -158,7 +158,8 @@ public final class SegmentIndex {
         return (int) descriptor & ((1 << BUCKET_COUNT_BITS) - 1);
     }
 
-    private static long selectTag(long indexHash) { return Math.max(1, (int) indexHash & 0xFF);
+    private static long selectTag(long indexHash) {
+        return Math.max(1, (int) indexHash & 0xFF);
     }
 
     private static long findEmptySlots(long header) {
