@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +26,22 @@ class SchemaLimitsTest {
                     "{'clip': 2, 'author': 3, 'category': 4}",
                     maxCandidates);
             assertLimit(fixture, "/v1/rows", "{'feature': 'user', 'ids': [%s]}", "1", maxRowIds);
+        }
+    }
+
+    @Test
+    void limitsRequestsByTheActualLengthsOfTheirLists(@TempDir Path directory) throws Exception {
+        try (var fixture =
+                new ServerFixture(directory, Map.of("model.dimension", 256, "features.category.max_ids", 512))) {
+            // 39,125 IDs fit. Full lists would allow 75 events.
+            String value = "'clip': 2, 'author': 3, 'category': [1, 2, 3, 4, 5, 6, 7]";
+            assertLimit(
+                    fixture,
+                    "/v1/events",
+                    "{'batch_id': 'b', 'events': [%s]}",
+                    "{'user': 1, 'action': 'view', " + value + "}",
+                    3912);
+            assertLimit(fixture, "/v1/score", "{'user': 1, 'candidates': [%s]}", "{" + value + "}", 4347);
         }
     }
 

@@ -11,6 +11,7 @@ import java.time.Duration;
  * The {@code ingest} section of the configuration, with the cluster-wide budgets divided among the partitions.
  *
  * @param maxEntryEvents the most events of an entry that has more than one batch
+ * @param maxEntryIds the same for IDs
  */
 public record IngestSettings(
         int partitionCount,
@@ -19,7 +20,8 @@ public record IngestSettings(
         long maxPartitionBacklogBytes,
         long maxPendingBytes,
         Duration requestTimeout,
-        int maxEntryEvents) {
+        int maxEntryEvents,
+        int maxEntryIds) {
     private static final int MAX_ENTRY_EVENTS = 8000;
     private static final int MIN_LARGE_BATCH_EVENTS = 100;
 
@@ -32,7 +34,8 @@ public record IngestSettings(
                 Math.ceilDiv(readSize(config, "ingest.max_backlog"), partitionCount),
                 readSize(config, "ingest.max_pending"),
                 readDuration(config, "ingest.request_timeout"),
-                Math.min(MAX_ENTRY_EVENTS, RequestLimits.fromSchema(schema).maxEvents()));
+                Math.min(MAX_ENTRY_EVENTS, RequestLimits.fromSchema(schema).maxEvents()),
+                RequestLimits.fromSchema(schema).maxIds());
     }
 
     /** Separate from the record, because the value in effect can change while the node runs. */

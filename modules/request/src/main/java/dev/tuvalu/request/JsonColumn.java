@@ -20,6 +20,14 @@ final class JsonColumn {
         return features.stream().map(JsonColumn::new).toArray(JsonColumn[]::new);
     }
 
+    static long countIds(JsonColumn[] columns) {
+        long idCount = 0;
+        for (JsonColumn column : columns) {
+            idCount += column.column.getIdsCount();
+        }
+        return idCount;
+    }
+
     /** Reads the value of the object at {@code objectIndex}. The objects since the previous call have no IDs. */
     void readValue(JsonReader reader, int objectIndex) throws IOException {
         if (!feature.hasVariableIdCount()) {

@@ -60,6 +60,10 @@ final class JsonEvents {
         }
     }
 
+    long countIds() {
+        return JsonColumn.countIds(columns);
+    }
+
     SendEventsRequest.Builder buildRequest() {
         SendEventsRequest.Builder request = outcomes.buildRequest();
         for (JsonColumn column : columns) {

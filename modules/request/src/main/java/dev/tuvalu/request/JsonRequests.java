@@ -55,7 +55,11 @@ public final class JsonRequests {
         reader.readObject(new Fields(BATCH_FIELDS, 2), field -> {
             switch (BATCH_FIELDS.get(field)) {
                 case "batch_id" -> header.setBatchId(reader.readString());
-                case "events" -> reader.readArray(limits.maxEvents(), _ -> events.readEvent(reader));
+                case "events" ->
+                    reader.readArray(limits.maxEvents(), _ -> {
+                        events.readEvent(reader);
+                        validator.validateIdCount("events", events.countIds());
+                    });
                 case "deadline_unix_ms" -> header.setDeadlineUnixMs(reader.readUnsignedLong());
                 default -> header.setPreviousToken(reader.readString());
             }
@@ -153,9 +157,10 @@ public final class JsonRequests {
         JsonColumn[] columns = JsonColumn.createColumns(candidateFeatures);
         var fields = new Fields(
                 candidateFields, field -> !candidateFeatures.get(field).optional());
-        int candidateCount = reader.readArray(
-                limits.maxCandidates(),
-                candidate -> reader.readObject(fields, field -> columns[field].readValue(reader, candidate)));
+        int candidateCount = reader.readArray(limits.maxCandidates(), candidate -> {
+            reader.readObject(fields, field -> columns[field].readValue(reader, candidate));
+            validator.validateIdCount("candidates", JsonColumn.countIds(columns));
+        });
         for (JsonColumn column : columns) {
             request.addColumns(column.buildColumn(candidateCount));
         }

@@ -4,6 +4,7 @@ import static dev.tuvalu.api.ErrorMessages.createInvalidArgument;
 import static dev.tuvalu.api.ErrorMessages.createTooLarge;
 
 import dev.tuvalu.api.EventOutcomes;
+import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.StringIds;
@@ -22,6 +23,7 @@ import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -67,6 +69,7 @@ public final class RequestValidator {
         if (eventCount > 0 || !request.hasSource()) {
             validateCount("events", eventCount, limits.maxEvents());
         }
+        validateIdCount("events", countIds(request.getColumnsList()));
         Column[] columns = columnValidator.sortColumns(request.getColumnsList());
         for (int feature = 0; feature < columns.length; feature++) {
             ColumnValidator.validateValues(schema.getFeature(feature), columns[feature], eventCount, "event");
@@ -97,6 +100,7 @@ public final class RequestValidator {
         Column[] columns = columnValidator.sortColumns(request.getColumnsList());
         int candidateCount = schema.countCandidates(request);
         validateCount("candidates", candidateCount, limits.maxCandidates());
+        validateIdCount("candidates", countIds(request.getColumnsList()));
         for (int feature = 0; feature < columns.length; feature++) {
             if (schema.getFeature(feature).side() == Schema.Side.REQUEST) {
                 ColumnValidator.validateRequestValue(schema.getFeature(feature), columns[feature]);
@@ -139,6 +143,23 @@ public final class RequestValidator {
 
     void validateAction(String action, String fieldName) {
         outcomeValidator.validateAction(action, fieldName);
+    }
+
+    /** {@code idCount} is that of all features of a batch or a scoring request. */
+    void validateIdCount(String fieldName, long idCount) {
+        if (idCount > limits.maxIds()) {
+            throw createTooLarge(
+                    fieldName,
+                    "has at least %d IDs in all features; the limit is %d".formatted(idCount, limits.maxIds()));
+        }
+    }
+
+    private static long countIds(List<Column> columns) {
+        long idCount = 0;
+        for (Column column : columns) {
+            idCount += IdColumns.countIds(column);
+        }
+        return idCount;
     }
 
     static void validateCount(String fieldName, int count, int limit) {

@@ -30,7 +30,7 @@ public final class DenseState implements ShardState {
         return network;
     }
 
-    ByteString getEncodedNetwork() {
+    public ByteString getEncodedNetwork() {
         return encodedNetwork;
     }
 

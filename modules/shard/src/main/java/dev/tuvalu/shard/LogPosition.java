@@ -1,5 +1,6 @@
 package dev.tuvalu.shard;
 
+import com.google.common.primitives.Longs;
 import dev.tuvalu.shard.proto.Step;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,6 +39,26 @@ public record LogPosition(long offset, int eventIndex) implements Comparable<Log
         }
         if (splitsEntry) {
             watermarks.forEach(watermark -> step.addEventIndexes(watermark.eventIndex));
+        }
+    }
+
+    /** Returns, for each partition, the offset up to which a read's token need not wait for a step after {@code step}. */
+    public static long[] readTokenOffsets(Step step) {
+        return Longs.toArray(
+                step.getDeferredOffsetsCount() > 0 ? step.getDeferredOffsetsList() : step.getWatermarksList());
+    }
+
+    /**
+     * Adds the deferred offsets to {@code step}, unless they equal its watermarks. They never fall below those of {@code
+     * lastStep}, which another owner may have written.
+     */
+    public static void writeDeferredOffsets(Step.Builder step, long[] offsets, Step lastStep) {
+        long[] lastOffsets = readTokenOffsets(lastStep);
+        List<Long> deferredOffsets = IntStream.range(0, offsets.length)
+                .mapToObj(partition -> Math.max(offsets[partition], lastOffsets[partition]))
+                .toList();
+        if (!deferredOffsets.equals(step.getWatermarksList())) {
+            step.addAllDeferredOffsets(deferredOffsets);
         }
     }
 

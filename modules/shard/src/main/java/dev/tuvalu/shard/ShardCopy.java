@@ -338,6 +338,7 @@ public final class ShardCopy {
         var published = new ShardReadView(
                 version,
                 watermarks,
+                lastStep.getDeferredOffsetsCount() == 0 ? watermarks : LogPosition.readTokenOffsets(lastStep),
                 loop.getNanos(),
                 current.getRowCount(),
                 hasOptimizerState() ? current.listEventCounts() : List.of(),

@@ -8,12 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a complete copy publishes to readers after each step. A sparse shard's table may already be at a later version
- * when it is read, so {@code version} and {@code watermarks} are lower bounds there. Nothing may modify the array.
+ * when it is read, so {@code version} and {@code watermarks} are lower bounds there. Nothing may modify the arrays.
+ *
+ * @param tokenOffsets the watermarks, or the dense shard's {@code Step.deferred_offsets}
  */
 @SuppressWarnings("ArrayRecordComponent") // Watermarks are checked on every request; read views are never compared.
 public record ShardReadView(
         long version,
         long[] watermarks,
+        long[] tokenOffsets,
         long publishedNanos,
         long rowCount,
         List<Long> eventCounts,

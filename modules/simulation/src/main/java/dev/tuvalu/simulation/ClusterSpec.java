@@ -56,7 +56,8 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, i
                     "features.history={side=request,table=clip,max_ids=6}",
                     "features.user.optional=true",
                     "features.tags={id_type=string,max_ids=3}",
-                    "features.duration={type=number,optional=true}");
+                    "features.duration={type=number,optional=true}",
+                    "trainer.dense_rate=32KiB");
         }
         if (random.nextInt(4) == 0) {
             // The low catch_up.donor_rate scales with the shards, which reach 485 KB each. At 16 KiB/s,

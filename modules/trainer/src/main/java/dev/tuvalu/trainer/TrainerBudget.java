@@ -10,13 +10,19 @@ import dev.tuvalu.model.dense.DenseGradient;
  * configured sizes apply where they are lower. Of the rest, a quarter of the heap holds recent steps.
  *
  * @param maxBatchEvents the events of one batch of a worker
+ * @param maxBatchIds the IDs of those events, unless the batch has one event
  * @param maxBatchesInFlight the batches that a worker computes at once. It falls first, because smaller batches split those of callers.
  * @param resendBufferBytes the uncommitted gradients at which a worker pauses
  * @param stallBufferBytes the gradients that a worker keeps for stalled shards
  * @param maxStepRows the changed rows at which a step takes no further gradients
  */
 public record TrainerBudget(
-        int maxBatchEvents, int maxBatchesInFlight, long resendBufferBytes, long stallBufferBytes, long maxStepRows) {
+        int maxBatchEvents,
+        int maxBatchIds,
+        int maxBatchesInFlight,
+        long resendBufferBytes,
+        long stallBufferBytes,
+        long maxStepRows) {
     private static final int MAX_BATCHES_IN_FLIGHT = 4;
 
     private static final int MAX_BATCH_EVENTS = 8192;
@@ -45,17 +51,20 @@ public record TrainerBudget(
                 settings.stepBytes(),
                 heapBytes / Math.max(1, ownerCount) / HEAP_PER_STEP_BUFFERS / BUFFER_BYTES_PER_STEP_BYTE);
         long inFlightStepBytes = workerHeapBytes / HEAP_PER_BATCH_BUFFERS / BUFFER_BYTES_PER_STEP_BYTE;
-        long eventStepBytes = RequestLimits.computeMaxStepBytes(schema, 1);
-        int batchEventCount =
-                Math.clamp(Math.min(settings.stepBytes() / 2, inFlightStepBytes) / eventStepBytes, 1, MAX_BATCH_EVENTS);
+        int rowBytes = RequestLimits.computeMaxStepRowBytes(schema);
+        int batchIdCount = Math.clamp(
+                Math.min(settings.stepBytes() / 2, inFlightStepBytes) / rowBytes,
+                schema.getScalarIdsPerEvent(),
+                MAX_BATCH_EVENTS * schema.getMaxIdsPerEvent());
         long resendBufferBytes = Math.max(
                 settings.resendBufferBytes(),
                 MIN_RESEND_DENSE_GRADIENTS * DenseGradient.computeMinEncodedBytes(schema, modelSettings));
         return new TrainerBudget(
-                batchEventCount,
-                Math.clamp(inFlightStepBytes / eventStepBytes / batchEventCount, 1, MAX_BATCHES_IN_FLIGHT),
+                Math.min(MAX_BATCH_EVENTS, batchIdCount / schema.getScalarIdsPerEvent()),
+                batchIdCount,
+                Math.clamp(inFlightStepBytes / rowBytes / batchIdCount, 1, MAX_BATCHES_IN_FLIGHT),
                 Math.min(resendBufferBytes, workerHeapBytes / HEAP_PER_RESEND_BUFFERS),
                 workerHeapBytes / HEAP_PER_STALL_BUFFERS,
-                Math.max(1, stepBytes / RequestLimits.computeMaxStepRowBytes(schema)));
+                Math.max(1, stepBytes / rowBytes));
     }
 }

@@ -11,6 +11,7 @@ public record TrainerSettings(
         Duration stepInterval,
         long stepBytes,
         long resendBufferBytes,
+        long denseBytesPerSecond,
         Duration checkpointInterval) {
     private static final Duration MAX_STEP_INTERVAL = Duration.ofMillis(200);
 
@@ -35,6 +36,8 @@ public record TrainerSettings(
         checkArgument(
                 resendBufferBytes > 0, "trainer.resend_buffer_size is %s; expected a positive size", resendBufferBytes);
         checkArgument(
+                denseBytesPerSecond > 0, "trainer.dense_rate is %s; expected a positive size", denseBytesPerSecond);
+        checkArgument(
                 checkpointInterval.toMillis() >= 100,
                 "checkpoint.interval is %s ms; expected at least 100 ms",
                 checkpointInterval.toMillis());
@@ -46,6 +49,7 @@ public record TrainerSettings(
                 config.getDuration("trainer.step_interval"),
                 config.getBytes("trainer.step_size"),
                 config.getBytes("trainer.resend_buffer_size"),
+                config.getBytes("trainer.dense_rate"),
                 config.getDuration("checkpoint.interval"));
     }
 }

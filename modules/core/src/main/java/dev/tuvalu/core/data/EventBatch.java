@@ -124,6 +124,11 @@ public final class EventBatch {
         return labels.getSize();
     }
 
+    /** Returns the number of IDs of all events and features. */
+    public int countIds() {
+        return Arrays.stream(columnSizes).sum();
+    }
+
     /** Returns the backing array of one feature's IDs, valid up to {@code getIdStart(feature, getSize())}. */
     public long[] getColumn(int feature) {
         return columns[feature];

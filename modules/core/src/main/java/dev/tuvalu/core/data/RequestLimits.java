@@ -7,9 +7,13 @@ import dev.tuvalu.core.storage.LedgerStore;
  * The limits of the public interface for one schema. Each is the count of {@link Limits}, or less where the rows of
  * that many elements would exceed a size in bytes.
  *
+ * @param maxIds the actual IDs of a batch, of all batches of one event log entry, and of a scoring request
  * @param maxEvents applies to one batch, and to all batches of one event log entry together
+ * @param guaranteedEvents the events that are within {@code maxIds} even if every list is full
+ * @param guaranteedCandidates the same for candidates
  */
-public record RequestLimits(int maxEvents, int maxCandidates, int maxRowIds) {
+public record RequestLimits(
+        int maxIds, int maxEvents, int maxCandidates, int guaranteedEvents, int guaranteedCandidates, int maxRowIds) {
     /**
      * The most bytes that one event log entry adds to the row and optimizer columns of steps, even if all of its IDs
      * are distinct. It bounds the work that one request causes. Entries of format version 1 may exceed it.
@@ -31,10 +35,14 @@ public record RequestLimits(int maxEvents, int maxCandidates, int maxRowIds) {
     private static final int JSON_ROW_OVERHEAD_BYTES = 128;
 
     public static RequestLimits fromSchema(Schema schema) {
-        int maxEvents = (int) (MAX_ENTRY_STEP_BYTES / computeMaxStepBytes(schema, 1));
+        int maxIds = MAX_ENTRY_STEP_BYTES / computeMaxStepRowBytes(schema);
+        int maxValues = maxIds / schema.getScalarIdsPerEvent();
         return new RequestLimits(
-                Math.min(Limits.MAX_EVENTS, maxEvents),
-                Math.min(Limits.MAX_CANDIDATES, computeMaxCandidates(schema)),
+                maxIds,
+                Math.min(Limits.MAX_EVENTS, maxValues),
+                Math.min(Limits.MAX_CANDIDATES, maxValues),
+                Math.min(Limits.MAX_EVENTS, maxIds / schema.getMaxIdsPerEvent()),
+                Math.min(Limits.MAX_CANDIDATES, computeGuaranteedCandidates(schema, maxIds)),
                 Math.min(Limits.MAX_ROW_IDS, Limits.MAX_REQUEST_BYTES / computeMaxJsonRowBytes(schema)));
     }
 
@@ -60,12 +68,11 @@ public record RequestLimits(int maxEvents, int maxCandidates, int maxRowIds) {
     }
 
     /** A request reads no more rows than a batch does. A request-side list is read once for all candidates. */
-    private static int computeMaxCandidates(Schema schema) {
+    private static int computeGuaranteedCandidates(Schema schema, int maxIds) {
         int sharedIdCount = schema.features().stream()
                 .filter(feature -> feature.side() == Schema.Side.REQUEST)
                 .mapToInt(feature -> feature.getMaxIdCount() - 1)
                 .sum();
-        return (MAX_ENTRY_STEP_BYTES / computeMaxStepRowBytes(schema) - sharedIdCount)
-                / (schema.getMaxIdsPerEvent() - sharedIdCount);
+        return (maxIds - sharedIdCount) / (schema.getMaxIdsPerEvent() - sharedIdCount);
     }
 }

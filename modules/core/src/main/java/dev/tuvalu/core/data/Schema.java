@@ -150,8 +150,9 @@ public record Schema(
     public Topology.Builder buildTopology() {
         RequestLimits limits = RequestLimits.fromSchema(this);
         var topology = Topology.newBuilder()
-                .setMaxEvents(limits.maxEvents())
-                .setMaxCandidates(limits.maxCandidates())
+                .setMaxEvents(limits.guaranteedEvents())
+                .setMaxCandidates(limits.guaranteedCandidates())
+                .setMaxRequestIds(limits.maxIds())
                 .setMaxRowIds(limits.maxRowIds())
                 .setShardCount(shardCount)
                 .setDimension(dimension)
@@ -180,6 +181,13 @@ public record Schema(
             }
         }
         return 0;
+    }
+
+    /** Returns the row IDs of an event with one value per feature. */
+    public int getScalarIdsPerEvent() {
+        return features.stream()
+                .mapToInt(feature -> feature.isList() ? 1 : feature.getMaxRowCount())
+                .sum();
     }
 
     /** Returns the most row IDs of one event, of which a number has two. */

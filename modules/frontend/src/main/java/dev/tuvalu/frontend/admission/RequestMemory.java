@@ -24,13 +24,14 @@ public record RequestMemory(Schema schema) {
     /** Returns a size that no valid gRPC message exceeds, even with unpacked IDs. */
     public int computeMaxMessageBytes() {
         RequestLimits limits = RequestLimits.fromSchema(schema);
-        long maxIdCount = Math.max(limits.maxEvents() * schema.getMaxIdsPerEvent(), limits.maxRowIds());
+        long maxIdCount = Math.max((long) limits.maxEvents() * schema.getMaxIdsPerEvent(), limits.maxRowIds());
         maxIdCount = Math.max(
                 maxIdCount,
                 schema.features().stream()
                         .mapToLong(feature -> feature.getMaxIdCount()
                                 * (feature.side() == Schema.Side.REQUEST ? 1L : limits.maxCandidates()))
                         .sum());
+        maxIdCount = Math.min(maxIdCount, Math.max(limits.maxIds(), limits.maxRowIds()));
         long idBytes = schema.hasStringIds() ? 3 + Limits.MAX_STRING_ID_BYTES : Byte.BYTES + Long.BYTES;
         // An unpacked element of id_counts has up to 3 bytes, a weight 5, and a skip flag 1.
         long valueBytes =

@@ -41,7 +41,7 @@ final class ScoreBatchHandler {
                         "requests[%d].min_token: a batched request cannot wait; send it with Score".formatted(index));
             }
         }
-        int maxIdCount = RequestLimits.MAX_ENTRY_STEP_BYTES / RequestLimits.computeMaxStepRowBytes(schema);
+        int maxIdCount = RequestLimits.fromSchema(schema).maxIds();
         if (idCount > maxIdCount) {
             throw ErrorMessages.createTooLarge(
                     "requests", "have %d IDs together; expected at most %d".formatted(idCount, maxIdCount));

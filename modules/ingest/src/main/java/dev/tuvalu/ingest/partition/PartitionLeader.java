@@ -271,10 +271,13 @@ public final class PartitionLeader {
     private List<StoredBatch> takeBatches() {
         var batches = new ArrayList<StoredBatch>();
         int eventCount = 0;
+        int idCount = 0;
         while (!queuedBatches.isEmpty()) {
             eventCount += queuedBatches.element().getLabels().size();
+            idCount += queuedBatches.element().getIds().size() / Long.BYTES;
             if (!batches.isEmpty()
                     && (eventCount > context.settings().maxEntryEvents()
+                            || idCount > context.settings().maxEntryIds()
                             || hasOperation(batches.getFirst())
                             || hasOperation(queuedBatches.element()))) {
                 break;

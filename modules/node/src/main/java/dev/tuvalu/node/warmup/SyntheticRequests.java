@@ -42,7 +42,7 @@ final class SyntheticRequests {
     SyntheticRequest drawBatch() {
         int eventCount = 1
                 + random.nextInt(Math.min(
-                        MAX_BATCH_EVENTS, RequestLimits.fromSchema(schema).maxEvents()));
+                        MAX_BATCH_EVENTS, RequestLimits.fromSchema(schema).guaranteedEvents()));
         List<String> actionNames = List.copyOf(schema.actionLabels().keySet());
         String action = actionNames.get(random.nextInt(actionNames.size()));
         var batch = SendEventsRequest.newBuilder()
@@ -77,7 +77,7 @@ final class SyntheticRequests {
         int candidateCount =
                 random.nextBoolean() ? TYPICAL_CANDIDATE_COUNT : random.nextInt(1, ReplicaWorkload.MAX_CANDIDATES);
         candidateCount =
-                Math.min(candidateCount, RequestLimits.fromSchema(schema).maxCandidates());
+                Math.min(candidateCount, RequestLimits.fromSchema(schema).guaranteedCandidates());
         var request = ScoreRequest.newBuilder().setAllowStale(random.nextInt(8) == 0);
         if (random.nextBoolean()) {
             request.setMinToken(Token.of(0, random.nextInt(1, 1 << 20)).encode())

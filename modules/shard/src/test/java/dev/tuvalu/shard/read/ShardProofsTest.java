@@ -71,6 +71,7 @@ class ShardProofsTest {
     }
 
     private static ShardReadView createReadView(long version, long watermark) {
-        return new ShardReadView(version, new long[] {watermark}, 0, 0, List.of(), null, null, ByteString.EMPTY, false);
+        long[] watermarks = {watermark};
+        return new ShardReadView(version, watermarks, watermarks, 0, 0, List.of(), null, null, ByteString.EMPTY, false);
     }
 }

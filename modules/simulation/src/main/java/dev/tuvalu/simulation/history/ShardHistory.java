@@ -3,6 +3,7 @@ package dev.tuvalu.simulation.history;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.KeyRange;
@@ -10,10 +11,12 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.proto.Step;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Every step that one delta log has committed, truncated ones included. */
@@ -21,6 +24,7 @@ public final class ShardHistory {
     private final int shard;
     private final OperationHistory operations;
     private final List<long[]> watermarksByVersion = new ArrayList<>();
+    private final Map<Long, long[]> deferredOffsetsByVersion = new HashMap<>();
     private final Timeline heads = new Timeline();
     private final NavigableMap<Long, Step> denseSteps = new TreeMap<>();
 
@@ -48,6 +52,12 @@ public final class ShardHistory {
 
     public boolean isTokenCovered(Token token, long version) {
         return token.isCoveredBy(watermarksByVersion.get((int) version));
+    }
+
+    /** Returns whether the step of {@code version} has trained or deferred every event of {@code token}. */
+    public boolean isTokenCoveredOrDeferred(Token token, long version) {
+        return token.isCoveredBy(
+                deferredOffsetsByVersion.getOrDefault(version, watermarksByVersion.get((int) version)));
     }
 
     /** Returns the present rows of a sparse shard in {@code range}. */
@@ -81,6 +91,7 @@ public final class ShardHistory {
                 .map(operations::addBatch)
                 .toList();
         lastWatermarks = watermarks;
+        checkDeferredOffsets(step, events);
         watermarksByVersion.add(Longs.toArray(step.getWatermarksList()));
         verify(
                 step.getOperationState().hasIncompleteRestore() == operations.hasIncompleteRestore(),
@@ -99,5 +110,29 @@ public final class ShardHistory {
                 rows == null ? List.of() : rows.applyStep(step, batches),
                 step.getOperationState(),
                 step.getClockMillis());
+    }
+
+    private void checkDeferredOffsets(Step step, EventHistory events) {
+        long[] offsets = LogPosition.readTokenOffsets(step);
+        long[] previousOffsets = deferredOffsetsByVersion.get(step.getVersion() - 1);
+        verify(
+                previousOffsets == null || Token.ofOffsets(previousOffsets).isCoveredBy(offsets),
+                "The deferred offsets have fallen: version=%s",
+                step.getVersion());
+        if (step.getDeferredOffsetsCount() > 0) {
+            List<LogPosition> ends = IntStream.range(0, offsets.length)
+                    .mapToObj(partition ->
+                            Comparators.max(lastWatermarks.get(partition), LogPosition.fromOffset(offsets[partition])))
+                    .toList();
+            verify(
+                    rows == null
+                            && events.listBatches(lastWatermarks, ends).stream()
+                                    .noneMatch(batch -> batch.operation().hasDenseModel()
+                                            || batch.operation().getRestorePhaseValue() != 0),
+                    "A step defers rows, a restored network or a phase of a restore: shard=%s, version=%s",
+                    shard,
+                    step.getVersion());
+            deferredOffsetsByVersion.put(step.getVersion(), offsets);
+        }
     }
 }

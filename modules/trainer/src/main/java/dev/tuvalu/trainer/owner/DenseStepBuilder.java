@@ -12,7 +12,7 @@ import dev.tuvalu.trainer.TrainerContext;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Builds the steps of the dense shard, each of which is a whole network or a heartbeat. */
+/** Builds the steps of the dense shard, each of which has a whole network or none. */
 final class DenseStepBuilder implements StepBuilder {
     private static final int MAX_GRADIENTS = 1024;
 

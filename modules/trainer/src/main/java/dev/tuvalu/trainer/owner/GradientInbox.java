@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ final class GradientInbox {
     private final Progress added;
     private Progress committed;
     private long committedVersion;
+    private long addedOtherShardBytes;
     private RestoreState restoreState;
     private boolean throttled;
 
@@ -99,6 +101,7 @@ final class GradientInbox {
                 builder.addGradients(push.getGradients());
             }
             advancePosition(queued);
+            addedOtherShardBytes += push.getBatchBytes() - push.getGradients().size();
             eventPushCount += push.getBatchBytes() > 0 ? 1 : 0;
         }
         return eventPushCount;
@@ -119,6 +122,24 @@ final class GradientInbox {
     /** Returns the progress of a step that has every push that was drained. */
     Progress getAddedProgress() {
         return added.copyProgress();
+    }
+
+    Progress getCommittedProgress() {
+        return committed;
+    }
+
+    /** Returns the total size of the other shards' gradients in the batches that were drained. */
+    long getAddedOtherShardBytes() {
+        return addedOtherShardBytes;
+    }
+
+    /** Returns the largest size of one partition's batches that are drained but not committed. */
+    long findMaxUncommittedBytes() {
+        return IntStream.range(0, acceptedPositions.length)
+                .mapToLong(
+                        partition -> added.batchBytes()[partition] - committed.batchBytes()[partition])
+                .max()
+                .orElse(0);
     }
 
     long[] getAddedOffsets() {

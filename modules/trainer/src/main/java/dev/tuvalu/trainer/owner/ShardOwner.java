@@ -12,6 +12,7 @@ import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.log.LogWriter;
+import dev.tuvalu.shard.DenseState;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardFormat;
@@ -46,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The watermarks of the {@link GradientInbox} are committed in the same entry as the rows. Each event therefore
  *       changes the shard once.
  *   <li>A row operation has steps without gradients, and the watermark passes it in the last of them.
+ *   <li>A step that the {@link DenseSchedule} defers repeats the committed watermarks, so the workers keep its pushes.
  *   <li>At most one append is in flight, and the copy changes only after the commit, so every step is computed from
  *       committed state and nothing is ever rolled back.
  *   <li>Accepted pushes live only in this object, which is never used again after a failure.
@@ -71,6 +73,7 @@ final class ShardOwner {
     private final GradientInbox inbox;
     private final long[] takeoverWatermarks;
     private final StepTrigger trigger;
+    private final DenseSchedule denseSchedule;
     private final ShardClock clock;
     private final Checkpointer checkpointer;
     private final FanOutThrottle throttle;
@@ -109,12 +112,14 @@ final class ShardOwner {
         this.builder = currentBuilder.get();
         Step lastStep = copy.getLastStep();
         int partitionCount = context.getSchema().partitionCount();
+        long windowBytes = context.computeBudget().resendBufferBytes();
         this.inbox = new GradientInbox(
                 scope,
                 LogPosition.readWatermarks(lastStep, partitionCount),
                 lastStep,
                 writer.getRepairTimestamp(),
-                context.computeBudget().resendBufferBytes());
+                windowBytes);
+        this.denseSchedule = new DenseSchedule(context.settings().denseBytesPerSecond(), windowBytes, scope.getNanos());
         this.takeoverWatermarks = inbox.getAddedOffsets();
         this.trigger = new StepTrigger(partitionCount, context.settings().stepInterval());
         this.clock = new ShardClock(lastStep.getClockMillis(), inbox.getAddedOffsets(), scope.getNanos());
@@ -207,7 +212,7 @@ final class ShardOwner {
         if (appending) {
             return;
         }
-        long dueNanos = computeDueNanos();
+        long dueNanos = denseSchedule.limitDueNanos(computeDueNanos());
         if (dueNanos != stepDueNanos) {
             stepDueNanos = dueNanos;
             stepTimer.cancel();
@@ -248,9 +253,8 @@ final class ShardOwner {
         }
         // A due operation follows the drained gradients, so those get their step first.
         ByteString dueOperation = inbox.getDueOperation();
-        RowOperation operation = dueOperation == null || !eventPushNanos.isEmpty()
-                ? null
-                : EventEntryCodec.decodeOperation(dueOperation);
+        RowOperation operation =
+                dueOperation == null || hasGradients() ? null : EventEntryCodec.decodeOperation(dueOperation);
         CompletableFuture<?> preparation = builder.prepareStep(operation, copy.getLastStep());
         if (preparation.state() == Future.State.SUCCESS) {
             appendPreparedStep(operation);
@@ -276,15 +280,23 @@ final class ShardOwner {
         if (copy.getLastStep().hasExpiryScan()) {
             next.setExpiryScan(copy.getLastStep().getExpiryScan());
         }
-        if (operation == null) {
+        boolean isDeferred = tryDeferGradients();
+        if (isDeferred) {
+            next.setOperationState(copy.getLastStep().getOperationState());
+        } else if (operation == null) {
             builder.buildStep(next);
         } else if (builder.buildOperationStep(operation, next)) {
             inbox.completeOperation();
         }
-        Progress progress = inbox.getAddedProgress();
+        Progress progress = isDeferred ? inbox.getCommittedProgress() : inbox.getAddedProgress();
         LogPosition.writeWatermarks(next, Arrays.asList(progress.watermarks()));
-        // New settings apply from the next step, because a builder is empty only now.
-        builder = currentBuilder.get();
+        if (isDeferred || copy.getLastStep().getDeferredOffsetsCount() > 0) {
+            LogPosition.writeDeferredOffsets(next, inbox.getAddedOffsets(), copy.getLastStep());
+        }
+        if (!isDeferred) {
+            // New settings apply from the next step, because a builder is empty only now.
+            builder = currentBuilder.get();
+        }
         Step step = next.build();
         int headReadCount = headReads.size();
         boolean hasEvents = !eventPushNanos.isEmpty();
@@ -301,6 +313,26 @@ final class ShardOwner {
         eventPushNanos.forEach(pushNanos -> stepStage.record(appendNanos - pushNanos, TimeUnit.NANOSECONDS));
         eventPushNanos.clear();
         drainInbox();
+    }
+
+    private boolean hasGradients() {
+        return !eventPushNanos.isEmpty() || denseSchedule.isDeferring();
+    }
+
+    private boolean tryDeferGradients() {
+        if (copy.getState() instanceof DenseState dense
+                && hasGradients()
+                && inbox.getDueOperation() == null
+                && !builder.isFull()) {
+            return denseSchedule.tryDeferStep(
+                    dense.getEncodedNetwork().size(),
+                    context.getTickInterval(),
+                    inbox.getAddedOtherShardBytes(),
+                    inbox.findMaxUncommittedBytes(),
+                    scope.getNanos());
+        }
+        denseSchedule.endDeferral();
+        return false;
     }
 
     private void commitStep(Step step, Progress progress, int headReadCount) {

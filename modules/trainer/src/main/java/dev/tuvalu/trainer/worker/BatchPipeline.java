@@ -7,7 +7,6 @@ import dev.tuvalu.api.Token;
 import dev.tuvalu.core.cluster.ClusterClock;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.RowOperations;
-import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.FreshnessStage;
 import dev.tuvalu.core.storage.EventEntryCodec;
@@ -51,7 +50,7 @@ final class BatchPipeline {
         final RowRead read = new RowRead(context.getSchema(), training.getKeys(), training.getRows());
 
         /** The buffers never shrink, so a batch is reused only under the same limit. */
-        final int eventLimit = maxBatchEvents;
+        final BatchSize sizeLimit = maxBatchSize;
 
         @Nullable
         ComputedRange range;
@@ -78,7 +77,7 @@ final class BatchPipeline {
     private final Timer computeStage;
     private final Counter computedEvents;
     private LogPosition nextPosition;
-    private int maxBatchEvents;
+    private BatchSize maxBatchSize = BatchSize.ZERO;
     private boolean tickScheduled;
 
     /** Creates a pipeline whose feed starts at the pusher's end offset. */
@@ -111,9 +110,11 @@ final class BatchPipeline {
     void advanceBatches() {
         ClusterClock clock = context.cluster().getClock();
         Duration interval = context.getTickInterval();
-        if (maxBatchEvents != pusher.getBudget().maxBatchEvents()
+        var limit = new BatchSize(
+                pusher.getBudget().maxBatchEvents(), pusher.getBudget().maxBatchIds());
+        if (!maxBatchSize.equals(limit)
                 || idleBatches.size() > pusher.getBudget().maxBatchesInFlight()) {
-            maxBatchEvents = pusher.getBudget().maxBatchEvents();
+            maxBatchSize = limit;
             idleBatches.clear();
         }
         releaseBatches();
@@ -138,14 +139,13 @@ final class BatchPipeline {
             // The next batch cannot grow by waiting for the tick.
             return Queued.FULL_BATCH;
         }
-        long eventCount = feed.getQueuedEventCount();
-        if (eventCount == 0) {
+        if (feed.getQueuedSize().eventCount() == 0) {
             return feed.peekEntry() == null ? Queued.NOTHING : Queued.HEARTBEATS;
         }
-        return eventCount < maxBatchEvents ? Queued.EVENTS : Queued.FULL_BATCH;
+        return feed.getQueuedSize().reachesLimit(maxBatchSize) ? Queued.FULL_BATCH : Queued.EVENTS;
     }
 
-    /** Takes whole entries, or the next part of one that exceeds {@code maxBatchEvents}. */
+    /** Takes whole entries, or the next part of one that exceeds {@code maxBatchSize}. */
     private void cutBatch() {
         long startNanos = scope.getNanos();
         LogPosition fromPosition = nextPosition;
@@ -157,7 +157,10 @@ final class BatchPipeline {
         for (QueuedEntry queued = feed.peekEntry();
                 queued != null && endPosition.isAfter(nextPosition);
                 queued = feed.peekEntry()) {
-            if (events.getSize() > 0 && events.getSize() + queued.eventCount() > maxBatchEvents) {
+            if (events.getSize() > 0
+                    && new BatchSize(events.getSize(), events.countIds())
+                            .addSize(queued.size())
+                            .exceedsLimit(maxBatchSize)) {
                 break;
             }
             if (nextPosition.isAfter(fromPosition) && (queued.startsRange() || !operation.isEmpty())) {
@@ -167,7 +170,7 @@ final class BatchPipeline {
                 break;
             }
             feed.removeEntry();
-            if (queued.eventCount() > 0) {
+            if (queued.getEventCount() > 0) {
                 workerStage.record(startNanos - queued.arrivalNanos(), TimeUnit.NANOSECONDS);
             }
         }
@@ -193,25 +196,13 @@ final class BatchPipeline {
     private boolean takeEvents(QueuedEntry entry, LogPosition endPosition) {
         long offset = nextPosition.offset();
         int fromIndex = nextPosition.eventIndex();
-        int toIndex = Comparators.min(endPosition, new LogPosition(offset, findPartEnd(entry, fromIndex)))
+        int toIndex = Comparators.min(
+                        endPosition, new LogPosition(offset, maxBatchSize.findPartEnd(entry.batches(), fromIndex)))
                 .eventIndex();
         events.addRange(entry.batches(), fromIndex, toIndex);
-        boolean isLast = toIndex == entry.eventCount();
+        boolean isLast = toIndex == entry.getEventCount();
         nextPosition = isLast ? LogPosition.fromOffset(offset + 1) : new LogPosition(offset, toIndex);
         return isLast;
-    }
-
-    /** A part ends between two of the callers' batches, unless one of them alone exceeds {@code maxBatchEvents}. */
-    private int findPartEnd(QueuedEntry entry, int fromIndex) {
-        int maxIndex = fromIndex + maxBatchEvents;
-        int endIndex = 0;
-        for (StoredBatch stored : entry.batches()) {
-            if (endIndex + stored.getLabels().size() > maxIndex) {
-                return endIndex > fromIndex ? endIndex : maxIndex;
-            }
-            endIndex += stored.getLabels().size();
-        }
-        return endIndex;
     }
 
     /**
@@ -258,7 +249,7 @@ final class BatchPipeline {
             batch.training.recordPredictions(quality);
             batch.range = null;
             batchesInFlight.remove();
-            if (batch.eventLimit == maxBatchEvents) {
+            if (batch.sizeLimit.equals(maxBatchSize)) {
                 idleBatches.push(batch);
             }
         }

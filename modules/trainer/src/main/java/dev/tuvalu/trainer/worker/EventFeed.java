@@ -24,7 +24,11 @@ final class EventFeed {
 
     /** {@code predecessors} covers the {@code after_offsets} of the entry's batches. */
     record QueuedEntry(
-            List<StoredBatch> batches, int eventCount, Token predecessors, int sizeBytes, long arrivalNanos) {
+            List<StoredBatch> batches, BatchSize size, Token predecessors, int sizeBytes, long arrivalNanos) {
+        int getEventCount() {
+            return (int) size.eventCount();
+        }
+
         /** Returns the serialized row operation, which is empty in any other entry. */
         ByteString getOperation() {
             return batches.isEmpty() ? ByteString.EMPTY : ControlRecords.getRowOperation(batches.getFirst());
@@ -39,7 +43,7 @@ final class EventFeed {
     private final StreamClient<EventRequest, EventMessage> stream;
     private final Deque<QueuedEntry> queue = new ArrayDeque<>();
     private long committedOffset;
-    private long queuedEventCount;
+    private BatchSize queuedSize = BatchSize.ZERO;
     private int queuedRangeStartCount;
     private int consumedBytes;
     private long trainedOffset;
@@ -66,11 +70,13 @@ final class EventFeed {
         committedOffset = message.getCommittedOffset();
         for (ByteString entry : message.getEntriesList()) {
             List<StoredBatch> batches = EventEntryCodec.decodeEntry(entry);
-            int eventCount =
-                    batches.stream().mapToInt(batch -> batch.getLabels().size()).sum();
-            queue.add(new QueuedEntry(batches, eventCount, mergePredecessors(batches), entry.size(), nowNanos));
+            BatchSize size = BatchSize.ZERO;
+            for (StoredBatch batch : batches) {
+                size = size.addSize(BatchSize.measureBatch(batch));
+            }
+            queue.add(new QueuedEntry(batches, size, mergePredecessors(batches), entry.size(), nowNanos));
             queuedRangeStartCount += queue.getLast().startsRange() ? 1 : 0;
-            queuedEventCount += eventCount;
+            queuedSize = queuedSize.addSize(size);
             stream.resetBackoff();
         }
     }
@@ -83,8 +89,8 @@ final class EventFeed {
         return queuedRangeStartCount > 0;
     }
 
-    long getQueuedEventCount() {
-        return queuedEventCount;
+    BatchSize getQueuedSize() {
+        return queuedSize;
     }
 
     @Nullable
@@ -94,7 +100,7 @@ final class EventFeed {
 
     void removeEntry() {
         QueuedEntry queued = queue.remove();
-        queuedEventCount -= queued.eventCount();
+        queuedSize = queuedSize.subtractSize(queued.size());
         queuedRangeStartCount -= queued.startsRange() ? 1 : 0;
         consumedBytes += queued.sizeBytes();
         if (consumedBytes >= WINDOW_BYTES / CREDITS_PER_WINDOW) {

@@ -1,0 +1,50 @@
+package dev.tuvalu.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.Token;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.simulation.history.History;
+import dev.tuvalu.simulation.history.ShardHistory;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PeriodicDenseNetworkTest {
+    private final Scenario scenario =
+            Scenario.startBusy(ClusterSpec.DEFAULT.withOverrides("trainer.dense_rate=1KiB", "model.hidden_units=256"));
+    private final History history = scenario.cluster.getHistory();
+    private final ShardHistory denseShard = history.getShard(history.getSchema().getDenseShard());
+
+    @Test
+    void reflectsTokensAtEveryTickWhileFewStepsHaveANetwork() {
+        long firstVersion = denseShard.getHead();
+
+        assertThat(scenario.measureMaxVisibility(scenario.cluster.listNodes(Role.REPLICA), ofSeconds(2)))
+                .isLessThan(ofMillis(100));
+
+        assertThat(denseShard.getHead() - firstVersion).isGreaterThan(150);
+        assertThat(LongStream.rangeClosed(firstVersion, denseShard.getHead())
+                        .mapToObj(history::getEncodedNetwork)
+                        .distinct()
+                        .count())
+                .isBetween(3L, 10L);
+    }
+
+    @Test
+    void trainsDeferredGradientsOnceAfterAllTrainersCrash() {
+        Token token = scenario.sendBatch(1, 2, 3);
+        scenario.cluster.runUntil(
+                "the batch is deferred",
+                () -> denseShard.isTokenCoveredOrDeferred(token, denseShard.getHead()),
+                Scenario.TIMEOUT);
+        scenario.crashNodes(Role.TRAINER);
+        assertThat(denseShard.isTokenCovered(token, denseShard.getHead())).isFalse();
+
+        scenario.restartNodes(Role.TRAINER);
+
+        scenario.verifyConvergence();
+        assertThat(history.isTrained(token)).isTrue();
+    }
+}
