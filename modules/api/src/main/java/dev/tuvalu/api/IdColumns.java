@@ -15,14 +15,28 @@ public final class IdColumns {
         if (column.getStringIdsCount() + column.getNumbersCount() == 0) {
             return column;
         }
-        Column.Builder converted = column.toBuilder().clearStringIds().clearNumbers();
-        for (String id : column.getStringIdsList()) {
-            converted.addIds(StringIds.hashId(id));
-        }
-        for (int index = 0; index < column.getNumbersCount(); index++) {
-            converted.addIds(NumericValues.encodeNumber(column.getNumbers(index)));
+        var ids = new long[countIds(column)];
+        copyIds(column, ids);
+        Column.Builder converted =
+                column.toBuilder().clearIds().clearStringIds().clearNumbers();
+        for (long id : ids) {
+            converted.addIds(id);
         }
         return converted.build();
+    }
+
+    /** Writes the ids that {@link #convertToIds} would return to the start of {@code target}. */
+    public static void copyIds(Column column, long[] target) {
+        int idCount = column.getIdsCount();
+        for (int index = 0; index < idCount; index++) {
+            target[index] = column.getIds(index);
+        }
+        for (int index = 0; index < column.getStringIdsCount(); index++) {
+            target[idCount++] = StringIds.hashId(column.getStringIds(index));
+        }
+        for (int index = 0; index < column.getNumbersCount(); index++) {
+            target[idCount++] = NumericValues.encodeNumber(column.getNumbers(index));
+        }
     }
 
     /** Returns 0 for an empty column, which stands for any number of values without IDs. */

@@ -3,8 +3,9 @@ package dev.tuvalu.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
-import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Optional;
 
@@ -12,11 +13,14 @@ import java.util.Optional;
 public final class StringIds {
     private static final String SURROGATE_PROBLEM = "has an unpaired surrogate, which UTF-8 cannot encode";
 
+    /** A new digest for each ID would cost more than the hashing. */
+    private static final ThreadLocal<MessageDigest> DIGESTS = ThreadLocal.withInitial(StringIds::createDigest);
+
     private StringIds() {}
 
     /** Returns the first 8 bytes of the SHA-256 of the ID's UTF-8 bytes, little-endian. */
     public static long hashId(String id) {
-        return Hashing.sha256().hashBytes(id.getBytes(UTF_8)).asLong();
+        return Long.reverseBytes(Longs.fromByteArray(DIGESTS.get().digest(id.getBytes(UTF_8))));
     }
 
     public static List<Long> hashIds(List<String> ids) {
@@ -42,6 +46,14 @@ public final class StringIds {
                             .formatted(byteCount, Limits.MAX_STRING_ID_BYTES));
         } catch (IllegalArgumentException error) {
             return Optional.of(SURROGATE_PROBLEM);
+        }
+    }
+
+    private static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException error) {
+            throw new IllegalStateException("The JDK provides no SHA-256", error);
         }
     }
 }

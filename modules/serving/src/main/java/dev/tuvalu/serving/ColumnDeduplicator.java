@@ -1,7 +1,6 @@
 package dev.tuvalu.serving;
 
 import com.google.common.math.IntMath;
-import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.core.data.KeyBatch;
 
 /**
@@ -15,31 +14,29 @@ final class ColumnDeduplicator {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private int[] firstIndexes = new int[0];
-    private long[] columnIds = new long[0];
+
     private long[] distinctIds = new long[0];
 
     /** The number of distinct IDs before each column index. */
     private int[] idNumbers = new int[0];
 
-    /** Appends the keys of a non-empty column, and writes each ID's key index from {@code keyIndexes[offset]} on. */
-    void addKeys(int feature, Column column, KeyBatch keys, int[] keyIndexes, int offset) {
-        int idCount = column.getIdsCount();
+    /** Appends the keys of the first {@code idCount} of {@code columnIds}, at least one, and writes each ID's key index from {@code keyIndexes[offset]} on. */
+    void addKeys(int feature, long[] columnIds, int idCount, KeyBatch keys, int[] keyIndexes, int offset) {
         int slotCount = IntMath.ceilingPowerOfTwo(SLOTS_PER_ID * idCount);
         if (firstIndexes.length < slotCount) {
             firstIndexes = new int[slotCount];
-            columnIds = new long[slotCount / SLOTS_PER_ID];
+
             distinctIds = new long[slotCount / SLOTS_PER_ID];
             idNumbers = new int[slotCount / SLOTS_PER_ID];
         }
-        for (int index = 0; index < idCount; index++) {
-            columnIds[index] = column.getIds(index);
-        }
-        int distinctCount = numberIds(idCount, slotCount, keys.getSize(), keyIndexes, offset);
+
+        int distinctCount = numberIds(columnIds, idCount, slotCount, keys.getSize(), keyIndexes, offset);
         keys.addAll(feature, distinctIds, distinctCount);
     }
 
     /** Returns the number of distinct IDs. Repeats are unpredictable, so masks replace the branches. */
-    private int numberIds(int idCount, int slotCount, int firstKeyIndex, int[] keyIndexes, int offset) {
+    private int numberIds(
+            long[] columnIds, int idCount, int slotCount, int firstKeyIndex, int[] keyIndexes, int offset) {
         int shift = Long.SIZE - Integer.numberOfTrailingZeros(slotCount);
         // Separate loops keep the loads of each one from waiting for its stores.
         for (int index = idCount - 1; index >= 0; index--) {

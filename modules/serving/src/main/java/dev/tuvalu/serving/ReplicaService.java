@@ -1,12 +1,8 @@
 package dev.tuvalu.serving;
 
-import com.google.common.primitives.Longs;
-import dev.tuvalu.api.IdColumns;
-import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.ObjectiveScores;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
-import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.ScoringService;
@@ -31,7 +27,7 @@ import java.util.function.Supplier;
 public final class ReplicaService implements ScoringService {
     /** One thread's reusable buffers. A reference to the service would keep a stopped node in memory as long as the thread. */
     private record Scratch(
-            ModelSettings settings, SkipFeatures skipFeatures, Scorer scorer, ColumnDeduplicator deduplicator) {}
+            ModelSettings settings, SkipFeatures skipFeatures, Scorer scorer, RequestKeyCollector keyCollector) {}
 
     private final NodeContext context;
     private final Schema schema;
@@ -60,15 +56,12 @@ public final class ReplicaService implements ScoringService {
         ReadOptions options = reader.parseOptions(
                 request.getMinToken(), request.hasMaxWaitMs() ? request.getMaxWaitMs() : null, request.getAllowStale());
         RowRead read = pool.acquireRead();
-        int idCount = 0;
-        for (Column column : request.getColumnsList()) {
-            idCount += IdColumns.countIds(column);
-        }
-        var rowIndexes = new RowIndexes(schema.getFeatureCount(), idCount);
+        Scratch scratch = getScratch();
+        RowIndexes rowIndexes = read.getRowIndexes();
         int candidateCount = schema.countCandidates(request);
-        addKeys(request, candidateCount, read.getKeys(), rowIndexes);
+        scratch.keyCollector.collectKeys(request, candidateCount, read.getKeys(), rowIndexes);
         read.begin(options, true, context.getNanos());
-        SkipFeatures skipFeatures = getScratch().skipFeatures;
+        SkipFeatures skipFeatures = scratch.skipFeatures;
         int user = skipFeatures.findUser(rowIndexes, 0);
         if (user >= 0) {
             read.requestDemotions(read.getKeys().getHash(user));
@@ -92,59 +85,10 @@ public final class ReplicaService implements ScoringService {
 
     private Scratch createScratch(ModelSettings settings) {
         return new Scratch(
-                settings, new SkipFeatures(schema, settings), new Scorer(schema, settings), new ColumnDeduplicator());
-    }
-
-    /** Adds the request's keys, and lists the key index of each ID in schema order. */
-    private void addKeys(ScoreRequest request, int candidateCount, KeyBatch keys, RowIndexes rowIndexes) {
-        ColumnDeduplicator deduplicator = scratches.get().deduplicator;
-        for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
-            Schema.Feature definition = schema.getFeature(feature);
-            Column column = IdColumns.convertToIds(findColumn(request, definition));
-            if (definition.isNumeric()) {
-                rowIndexes.addNumbers(
-                        feature,
-                        Longs.toArray(column.getIdsList()),
-                        computeIdStarts(column, definition.side(), candidateCount),
-                        definition.side() == Schema.Side.REQUEST ? 1 : candidateCount,
-                        id -> {
-                            keys.add(definition.table(), id);
-                            return keys.getSize() - 1;
-                        });
-                continue;
-            }
-            int offset = rowIndexes.addFeature(
-                    feature,
-                    column.getIdsCount(),
-                    definition.hasVariableIdCount()
-                            ? computeIdStarts(column, definition.side(), candidateCount)
-                            : null);
-            if (column.getIdsCount() > 0) {
-                deduplicator.addKeys(definition.table(), column, keys, rowIndexes.getIndexes(), offset);
-            }
-        }
-    }
-
-    /** Returns an empty column for an omitted feature. */
-    private static Column findColumn(ScoreRequest request, Schema.Feature feature) {
-        for (Column column : request.getColumnsList()) {
-            if (column.getFeature().equals(feature.name())) {
-                return column;
-            }
-        }
-        return Column.getDefaultInstance();
-    }
-
-    /** Returns the {@code starts} of {@link RowIndexes#addFeature}. */
-    private static int[] computeIdStarts(Column column, Schema.Side side, int candidateCount) {
-        if (side == Schema.Side.REQUEST) {
-            return new int[] {0, column.getIdsCount()};
-        }
-        var starts = new int[candidateCount + 1];
-        for (int candidate = 0; candidate < candidateCount; candidate++) {
-            starts[candidate + 1] = starts[candidate] + IdColumns.getIdCount(column, candidate);
-        }
-        return starts;
+                settings,
+                new SkipFeatures(schema, settings),
+                new Scorer(schema, settings),
+                new RequestKeyCollector(schema));
     }
 
     private ScoreResponse buildScores(

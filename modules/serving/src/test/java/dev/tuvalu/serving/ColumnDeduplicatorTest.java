@@ -2,8 +2,6 @@ package dev.tuvalu.serving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Longs;
-import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.core.data.KeyBatch;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -16,8 +14,8 @@ class ColumnDeduplicatorTest {
     void mergesRepeatsWithinFeatureOnly() {
         var keyIndexes = new int[7];
 
-        deduplicator.addKeys(0, createColumn(5, 0, 5, 5), keys, keyIndexes, 0);
-        deduplicator.addKeys(1, createColumn(0, 5, 0), keys, keyIndexes, 4);
+        deduplicator.addKeys(0, new long[] {5, 0, 5, 5}, 4, keys, keyIndexes, 0);
+        deduplicator.addKeys(1, new long[] {0, 5, 0, 9}, 3, keys, keyIndexes, 4);
 
         assertThat(keyIndexes).containsExactly(0, 1, 0, 0, 2, 3, 2);
         assertThat(keys.getSize()).isEqualTo(4);
@@ -33,16 +31,12 @@ class ColumnDeduplicatorTest {
                     .toArray();
             var keyIndexes = new int[ids.length];
 
-            deduplicator.addKeys(feature, createColumn(ids), keys, keyIndexes, 0);
+            deduplicator.addKeys(feature, ids, ids.length, keys, keyIndexes, 0);
 
             for (int index = 0; index < ids.length; index++) {
                 assertThat(keys.getId(keyIndexes[index])).isEqualTo(ids[index]);
                 assertThat(keys.getFeature(keyIndexes[index])).isEqualTo(feature);
             }
         }
-    }
-
-    private static Column createColumn(long... ids) {
-        return Column.newBuilder().addAllIds(Longs.asList(ids)).build();
     }
 }

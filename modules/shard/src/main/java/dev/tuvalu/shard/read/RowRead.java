@@ -1,13 +1,12 @@
 package dev.tuvalu.shard.read;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.row.RowIndexes;
 import dev.tuvalu.model.row.RowQuantizer;
 import dev.tuvalu.table.skip.DemotionStore;
 import java.time.Duration;
@@ -30,6 +29,7 @@ public final class RowRead {
     private final int shardCount;
     private final KeyBatch keys;
     private final RowBatch rows;
+    private final RowIndexes rowIndexes;
     private final RowQuantizer quantizer;
     private final BitSet selectedShards = new BitSet();
     private final BitSet pendingShards = new BitSet();
@@ -60,6 +60,7 @@ public final class RowRead {
         this.shardCount = schema.shardCount();
         this.keys = keys;
         this.rows = rows;
+        this.rowIndexes = new RowIndexes(schema.getFeatureCount(), 0);
         this.quantizer = new RowQuantizer(schema);
         this.minVersions = new long[shardCount + 1];
         this.versions = new long[shardCount + 1];
@@ -115,6 +116,11 @@ public final class RowRead {
 
     public RowBatch getRows() {
         return rows;
+    }
+
+    /** Returns a buffer in which a scoring request maps its IDs to the keys. The read itself does not use it. */
+    public RowIndexes getRowIndexes() {
+        return rowIndexes;
     }
 
     public ReadOptions getOptions() {
@@ -261,12 +267,11 @@ public final class RowRead {
     }
 
     void resolveShard(int shard, long version, long shardAgeNanos, boolean reflectsToken) {
-        checkState(
-                version >= minVersions[shard],
-                "Version regression: shard=%s, version=%s, minVersion=%s",
-                shard,
-                version,
-                minVersions[shard]);
+        // checkState would box the three numbers, for every shard of every read.
+        if (version < minVersions[shard]) {
+            throw new IllegalStateException("Version regression: shard=%d, version=%d, minVersion=%d"
+                    .formatted(shard, version, minVersions[shard]));
+        }
         pendingShards.clear(shard);
         versions[shard] = version;
         addFreshness(shardAgeNanos, reflectsToken);

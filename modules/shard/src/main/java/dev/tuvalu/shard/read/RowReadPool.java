@@ -13,6 +13,8 @@ public final class RowReadPool {
     /** A larger buffer would be held by the pool, or by a small request, outside every budget. */
     private static final int MAX_IDLE_WEIGHTS = 256 << 10;
 
+    private static final int MAX_IDLE_ROW_INDEXES = 32 << 10;
+
     private final Schema schema;
 
     /** A read that finishes on the thread that began it stays in that core's cache. */
@@ -43,7 +45,8 @@ public final class RowReadPool {
     }
 
     public void releaseRead(RowRead read) {
-        if (read.getRows().getWeights().length > MAX_IDLE_WEIGHTS) {
+        if (read.getRows().getWeights().length > MAX_IDLE_WEIGHTS
+                || read.getRowIndexes().getSize() > MAX_IDLE_ROW_INDEXES) {
             return;
         }
         @Nullable RowRead[] threadRead = threadReads.get();
