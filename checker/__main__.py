@@ -87,6 +87,7 @@ def run_local_faults(arguments: argparse.Namespace) -> bool:
         fault_names=arguments.faults,
         duration_s=arguments.seconds,
         interval_s=arguments.interval,
+        next_executable=arguments.upgrade_to,
     )
     print(f"Seed {schedule.seed}, {schedule.topology} topology; the history and logs are in {directory}", flush=True)
     history_path = directory / "history.jsonl.gz"
@@ -204,6 +205,7 @@ def _create_parser() -> argparse.ArgumentParser:
     run.add_argument("--seed", type=int, default=1, help="selects the order, nodes and durations (default: 1)")
     run.add_argument("--topology", choices=TOPOLOGIES, default="full")
     run.add_argument("--zones", type=int, choices=[ZONE_COUNT], help="passed to tuvalu up; adds the faults of zones")
+    run.add_argument("--upgrade-to", type=Path, metavar="PATH", help="the next build; see scripts/test-upgrade")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to tuvalu up")
     run.add_argument("--dir", type=Path, help="an empty directory (default: temporary, kept after a failure)")
     run.add_argument("--base-port", type=int, help="default: a free range")

@@ -56,13 +56,13 @@ def run_tuvalu(executable: Path, cluster_options: list[str], name: str, *argumen
 
 class LocalCluster:
     def __init__(self, executable: Path, directory: Path) -> None:
-        self._executable = executable
+        self.executable = executable
         self.directory = directory
         self._stopped_names: set[str] = set()
         self.unexpected_exits: list[str] = []
 
     def run_command(self, name: str, *arguments: str) -> None:
-        run_tuvalu(self._executable, ["--dir", str(self.directory)], name, *arguments)
+        run_tuvalu(self.executable, ["--dir", str(self.directory)], name, *arguments)
 
     def start_stopped_nodes(self) -> None:
         """Returns when every node is ready. A node that was neither terminated nor drained is an unexpected exit."""
@@ -87,6 +87,14 @@ class LocalCluster:
 
     def get_url(self, name: str) -> str:
         return str(self._read_node(name)["url"])
+
+    def get_monitoring_url(self, name: str) -> str:
+        return str(self._read_node(name)["monitoring_url"])
+
+    def read_last_output(self, name: str) -> str:
+        """Returns the output of the node's latest process, and the last line of its log."""
+        logs = self.directory / "logs"
+        return (logs / f"{name}.out").read_text() + "".join((logs / f"{name}.log").read_text().splitlines()[-1:])
 
     def get_pid(self, name: str) -> int:
         if not self.is_running(name):

@@ -1,5 +1,6 @@
 """A seeded sequence of faults on a new local cluster, under recorded traffic."""
 
+import contextlib
 import random
 import shutil
 import time
@@ -8,10 +9,12 @@ from pathlib import Path
 
 from checker.checks.index import HistoryIndex
 from checker.history import SECOND_US, CheckerError, Fault, HistoryWriter, Record, read_history
+from checker.local.client_load import run_client_load
 from checker.local.cluster import SCORER_NAMES, LocalCluster, read_cluster_access
 from checker.local.dormant_faults import DormantFaultInjector
 from checker.local.erasure import check_deleted_users_erased
 from checker.local.faults import FaultInjector
+from checker.local.upgrade_faults import UpgradeFaultInjector
 from checker.local.zone_faults import ZoneFaultInjector
 from checker.recording.connection import ConnectionPool
 from checker.recording.filler_traffic import FillerTraffic
@@ -42,7 +45,10 @@ _STEADY_STATE_S = 6
 
 @dataclass(frozen=True)
 class ScheduleSettings:
-    """Injects each of fault_names once, or every fault if it is empty. No fault starts after duration_s."""
+    """Injects each of fault_names once, or every fault if it is empty. No fault starts after duration_s.
+
+    With next_executable, the faults are the steps of an upgrade to that build, under the Java client's load too.
+    """
 
     seed: int
     topology: str
@@ -52,6 +58,7 @@ class ScheduleSettings:
     fault_names: list[str]
     duration_s: float
     interval_s: float
+    next_executable: Path | None
 
 
 def run_schedule(
@@ -66,12 +73,18 @@ def run_schedule(
         faults |= disks.get_faults()
     if schedule.zone_count:
         faults |= ZoneFaultInjector(cluster, generator, recording.timeout_s).get_faults()
+    if schedule.next_executable:
+        faults = UpgradeFaultInjector(cluster, schedule.next_executable, recording.timeout_s).get_faults()
     if unknown_names := set(schedule.fault_names) - faults.keys():
         raise CheckerError(f"unknown faults {sorted(unknown_names)}; expected some of {', '.join(faults)}")
-    fault_names = schedule.fault_names or generator.sample(list(faults), len(faults))
+    default_names = list(faults) if schedule.next_executable else generator.sample(list(faults), len(faults))
+    fault_names = schedule.fault_names or default_names
 
     def inject_faults(history: HistoryWriter) -> list[str]:
+        load = contextlib.ExitStack()
         try:
+            if schedule.next_executable:
+                load.enter_context(run_client_load(cluster.executable, cluster.directory))
             if has_scorers:
                 retry_until_success(
                     lambda: all(_has_read_dormant_keys(cluster, name) for name in SCORER_NAMES),
@@ -93,9 +106,12 @@ def run_schedule(
                         fault.description += f" ({fault.nodes[0]})"
                     history.append_record(fault)
             time.sleep(schedule.interval_s + _STEADY_STATE_S)
+            load.close()
             cluster.start_stopped_nodes()
             cluster.run_command("verify")
         except CheckerError as error:
+            with contextlib.suppress(CheckerError):
+                load.close()
             return [f"at {history.get_time_us() / SECOND_US:.1f} s, {error}", *cluster.unexpected_exits]
         return cluster.unexpected_exits
 

@@ -7,7 +7,10 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "start", description = "Starts one node of a local cluster again, without waiting for it to be ready.")
+@Command(
+        name = "start",
+        description =
+                "Starts one node of a local cluster again with this command's build, without waiting for it to be ready.")
 final class StartCommand extends Subcommand {
     @Mixin
     private final DirectoryOption directory = new DirectoryOption();

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tuvalu.api.v1.AdminGrpc;
 import dev.tuvalu.api.v1.BarrierRequest;
+import dev.tuvalu.api.v1.CheckStopRequest;
+import dev.tuvalu.api.v1.CheckStopResponse;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.DeletionRecord;
@@ -13,6 +15,7 @@ import dev.tuvalu.api.v1.DrainRequest;
 import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.FinalizeUpgradeRequest;
 import dev.tuvalu.api.v1.HealthRequest;
 import dev.tuvalu.api.v1.IngestGrpc;
 import dev.tuvalu.api.v1.ListDeletionsRequest;
@@ -38,6 +41,8 @@ import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.TopologyRequest;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.api.v1.UpgradeStatus;
+import dev.tuvalu.api.v1.UpgradeStatusRequest;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.Arrays;
@@ -138,6 +143,24 @@ public final class NodeClient implements NodeCalls {
         return startCall(
                 AdminGrpc.getRemoveNodeMethod(),
                 RemoveNodeRequest.newBuilder().setName(name).build(),
+                readTimeoutNanos);
+    }
+
+    public CompletableFuture<CheckStopResponse> checkStop(CheckStopRequest request) {
+        return startCall(AdminGrpc.getCheckStopMethod(), request, readTimeoutNanos);
+    }
+
+    public CompletableFuture<UpgradeStatus> getUpgradeStatus() {
+        return startCall(
+                AdminGrpc.getGetUpgradeStatusMethod(), UpgradeStatusRequest.getDefaultInstance(), readTimeoutNanos);
+    }
+
+    public CompletableFuture<UpgradeStatus> finalizeUpgrade(int clusterVersion) {
+        return startCall(
+                AdminGrpc.getFinalizeUpgradeMethod(),
+                FinalizeUpgradeRequest.newBuilder()
+                        .setClusterVersion(clusterVersion)
+                        .build(),
                 readTimeoutNanos);
     }
 

@@ -7,22 +7,16 @@ import dev.tuvalu.controller.membership.LiveNode;
 import dev.tuvalu.controller.membership.SettingsAgreement;
 import dev.tuvalu.controller.membership.SharedSettings;
 import dev.tuvalu.controller.placement.Plan;
-import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.ClusterRecord;
-import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Problem;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,14 +31,16 @@ final class ClusterRecorder {
     private static final Duration MESSAGE_REFRESH_INTERVAL = Duration.ofSeconds(5);
 
     private final Duration failureTimeout;
+    private final Duration replicaGrace;
     private final ClusterRecord initialRecord;
     private final OutageTracker partitionOutages;
     private final OutageTracker shardOutages;
     private long writtenAtNanos;
 
     /** A cluster without a record starts from the shared values of {@code config}. */
-    ClusterRecorder(Config config, Duration failureTimeout, long nowNanos) {
-        this.failureTimeout = failureTimeout;
+    ClusterRecorder(Config config, ControllerSettings settings, long nowNanos) {
+        failureTimeout = settings.failureTimeout();
+        replicaGrace = settings.replicaGrace();
         Duration allowance = failureTimeout.multipliedBy(FAILOVER_ALLOWANCE_TIMEOUTS);
         initialRecord = ClusterRecord.newBuilder()
                 .putAllSettings(SharedSettings.listValues(config))
@@ -54,11 +50,14 @@ final class ClusterRecorder {
         writtenAtNanos = nowNanos;
     }
 
-    Plan addRecord(Placement previous, Plan next, List<LiveNode> nodes, long nowNanos) {
+    Plan addRecord(Placement previous, Plan next, List<LiveNode> nodes, long nowNanos, long unixMillis) {
         Placement placement = next.placement();
         ClusterRecord old = previous.hasRecord() ? previous.getRecord() : initialRecord;
         ClusterRecord.Builder builder = ClusterRecord.newBuilder()
-                .addAllMissingMembers(previous.hasRecord() ? listMissingMembers(previous, nodes) : List.of())
+                .addAllMissingMembers(
+                        previous.hasRecord()
+                                ? MissingMembers.listMembers(previous, nodes, replicaGrace, unixMillis)
+                                : List.of())
                 .addAllPartitionOutages(partitionOutages.updateOutages(
                         old.getPartitionOutagesList(),
                         Lists.transform(placement.getPartitionsList(), PartitionAssignment::getLeader),
@@ -100,27 +99,6 @@ final class ClusterRecorder {
                     changes.entriesOnlyOnRight(),
                     changes.entriesOnlyOnLeft());
         }
-    }
-
-    private static List<Member> listMissingMembers(Placement previous, List<LiveNode> nodes) {
-        Set<String> excludedNames = new HashSet<>();
-        for (LiveNode node : nodes) {
-            excludedNames.add(node.getName());
-            excludedNames.addAll(node.getReport().getRemovedMembersList());
-        }
-        var view = new ClusterView(previous);
-        return Stream.concat(previous.getRecord().getMissingMembersList().stream(), previous.getMembersList().stream())
-                .filter(member -> !excludedNames.contains(member.getName()))
-                .filter(member -> !view.hasFinishedDrain(member.getName()))
-                .map(member -> member.toBuilder()
-                        .clearReady()
-                        .clearLacksStorage()
-                        .clearSlow()
-                        .clearDraining()
-                        .clearStopping()
-                        .build())
-                .sorted(Comparator.comparing(Member::getName))
-                .toList();
     }
 
     private static List<Problem> groupProblems(List<LiveNode> nodes) {

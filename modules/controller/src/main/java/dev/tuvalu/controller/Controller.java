@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import dev.tuvalu.api.v1.Release;
 import dev.tuvalu.controller.capacity.RowCapacityPlanner;
 import dev.tuvalu.controller.detector.FailureDetector;
 import dev.tuvalu.controller.detector.PeerProber;
@@ -22,18 +23,21 @@ import dev.tuvalu.controller.proto.HeartbeatRequest;
 import dev.tuvalu.controller.proto.HeartbeatResponse;
 import dev.tuvalu.controller.proto.StoredAssignment;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.core.proto.VersionState;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.Transport;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
+import dev.tuvalu.core.storage.StoredPlacement;
 import dev.tuvalu.table.TableSettings;
 import java.time.Duration;
 import java.util.List;
@@ -59,7 +63,7 @@ import org.slf4j.LoggerFactory;
  * version, so a repair also {@linkplain #reportRollback reports} the rollback.
  */
 public final class Controller {
-    static final String PLACEMENT_PATH = "/placement";
+    static final String PLACEMENT_PATH = StoredPlacement.PATH;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
     private static final int TICKS_PER_TIMEOUT = 20;
@@ -83,6 +87,7 @@ public final class Controller {
     private final EventLoop loop;
     private final MetadataStore store;
     private final String name;
+    private final Release release;
     private final int controllerCount;
     private final ControllerSettings settings;
     private final Supplier<PlacementPlanner> planner;
@@ -100,6 +105,7 @@ public final class Controller {
     private long initialVersion;
 
     private long highestReportedVersion;
+    private VersionState reportedVersions = VersionState.getDefaultInstance();
     private boolean storeBusy;
     private boolean hasNewSuspicion;
     private long busyUntilNanos;
@@ -119,6 +125,7 @@ public final class Controller {
         this.loop = context.controlLoop();
         this.store = store;
         this.name = self.getName();
+        this.release = self.getRelease();
         this.controllerCount = controllerAddresses.size();
         this.settings = ControllerSettings.fromConfig(context.config());
         this.cluster = cluster;
@@ -133,7 +140,7 @@ public final class Controller {
                 context.schema(),
                 TableSettings.fromConfig(context.config()),
                 () -> planner.get().settings().servingCopies());
-        this.recorder = new ClusterRecorder(context.config(), settings.failureTimeout(), loop.getNanos());
+        this.recorder = new ClusterRecorder(context.config(), settings, loop.getNanos());
         this.membership = new MembershipClient(context, cluster, self, controllerAddresses, reportSupplier);
         this.responder = new HeartbeatResponder(
                 loop,
@@ -230,6 +237,16 @@ public final class Controller {
 
     private void handleHeartbeat(
             HeartbeatRequest request, long receivedNanos, CompletableFuture<HeartbeatResponse> response) {
+        reportedVersions = ClusterVersions.mergeStates(
+                reportedVersions, request.getReport().getVersions());
+        VersionState versions = getKnownVersions();
+        if (!ClusterVersions.isSupported(request.getMember().getRelease(), versions)) {
+            response.complete(HeartbeatResponse.newBuilder()
+                    .setClusterId(membership.getClusterId())
+                    .setVersions(versions)
+                    .build());
+            return;
+        }
         if (request.getReport().getReceivedEvents()) {
             busyUntilNanos = receivedNanos + settings.replicaTimeout().toNanos();
         }
@@ -251,6 +268,10 @@ public final class Controller {
         responder.respondToHeartbeat(request, receivedNanos, response);
     }
 
+    private VersionState getKnownVersions() {
+        return ClusterVersions.mergeStates(reportedVersions, membership.getVersions());
+    }
+
     private void readPlan() {
         long knownVersion =
                 Math.max(highestReportedVersion, membership.getPlan().getVersion());
@@ -263,16 +284,27 @@ public final class Controller {
 
     /** {@code knownVersion} was committed before the read of {@code stored} began. */
     private void verifyStoredValue(VersionedValue stored, long knownVersion) {
+        VersionState storedVersions = StoredPlacement.decodeVersions(stored.value());
+        boolean lacksVersions = !stored.value().isEmpty() && storedVersions.getActive() == 0;
+        VersionState versions = ClusterVersions.mergeStates(
+                lacksVersions ? ClusterVersions.createState(ClusterVersions.FIRST_VERSION) : storedVersions,
+                getKnownVersions());
+        ClusterVersions.checkSupport(release, versions);
         Plan plan = decodeStoredPlan(stored);
         if (plan.getVersion() >= knownVersion) {
-            applyStoredValue(stored);
+            if (lacksVersions) {
+                // Storage nodes wait for this, so it cannot wait for a reliable view.
+                writePlan(plan, plan.withClusterVersions(versions).withVersion(plan.getVersion() + 1));
+            } else {
+                applyStoredValue(stored);
+            }
             return;
         }
         LOGGER.warn(
                 "The metadata was rolled back: its placement has version {}, but a node knows version {}",
                 plan.getVersion(),
                 knownVersion);
-        writePlan(plan, plan.supersedeVersion(knownVersion));
+        writePlan(plan, plan.supersedeVersion(knownVersion).withClusterVersions(versions));
     }
 
     private void applyStoredValue(VersionedValue stored) {
@@ -346,7 +378,12 @@ public final class Controller {
                 .collect(Collectors.toSet());
         Plan next = planner.get().computePlan(plan, new Observation(name, nodes, reserved));
         next = capacityPlanner.addRowCapacity(plan, next, nodes, loop.getUnixMillis());
-        next = recorder.addRecord(plan.placement(), next, nodes, nowNanos);
+        next = recorder.addRecord(plan.placement(), next, nodes, nowNanos, loop.getUnixMillis());
+        VersionState known = getKnownVersions();
+        next = next.withClusterVersions(VersionPlanner.computeVersions(
+                known.getActive() == 0 ? ClusterVersions.createState(release.getMaxClusterVersion()) : known,
+                next.placement(),
+                nodes));
         next = ChangeHistory.addChanges(plan.placement(), next, nodes, loop.getUnixMillis());
         next = next.withStartTime(
                 plan.getVersion() == initialVersion
@@ -393,6 +430,12 @@ public final class Controller {
         if (!previous.getController().equals(next.getController())) {
             LOGGER.info(
                     "{} is the acting controller from placement version {}", next.getController(), next.getVersion());
+        }
+        if (!previous.getVersions().equals(next.getVersions())) {
+            LOGGER.info(
+                    "Cluster version {} is active, and {} is finalized",
+                    next.getVersions().getActive(),
+                    next.getVersions().getFinalized());
         }
         if (previous.getCapacityError().isEmpty() && !next.getCapacityError().isEmpty()) {
             LOGGER.error("{}", next.getCapacityError());

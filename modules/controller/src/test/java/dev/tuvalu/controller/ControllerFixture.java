@@ -9,6 +9,7 @@ import dev.tuvalu.controller.placement.PlacementQueries;
 import dev.tuvalu.controller.placement.Plan;
 import dev.tuvalu.controller.placement.PlanCodec;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Placement;
@@ -45,7 +46,9 @@ public final class ControllerFixture {
         Node(SimulatedProcess process) {
             this.process = process;
             NodeContext context = process.getContext();
-            Member self = PlacementQueries.createMember(process.getName());
+            Member self = PlacementQueries.createMember(process.getName()).toBuilder()
+                    .setRelease(ClusterVersions.OWN_RELEASE)
+                    .build();
             cluster = new Cluster(context.transport());
             cluster.addListener(this::applyView);
             if (self.getRole() == Role.COORDINATOR) {

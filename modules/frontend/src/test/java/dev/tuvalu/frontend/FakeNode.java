@@ -3,6 +3,8 @@ package dev.tuvalu.frontend;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.CheckStopRequest;
+import dev.tuvalu.api.v1.CheckStopResponse;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.DigestRequest;
@@ -24,6 +26,7 @@ import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.api.v1.UpgradeStatus;
 import dev.tuvalu.api.v1.VersionVector;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.service.AdminService;
@@ -168,6 +171,21 @@ public final class FakeNode implements AdminService, IngestService, ScoringServi
     @Override
     public CompletableFuture<ClusterHealth> collectHealth() {
         return completedFuture(getVerdict());
+    }
+
+    @Override
+    public CompletableFuture<CheckStopResponse> checkStop(CheckStopRequest request) {
+        return CompletableFuture.completedFuture(CheckStopResponse.getDefaultInstance());
+    }
+
+    @Override
+    public UpgradeStatus getUpgradeStatus() {
+        return finalizeUpgrade(1);
+    }
+
+    @Override
+    public UpgradeStatus finalizeUpgrade(int version) {
+        return UpgradeStatus.newBuilder().setClusterVersion(version).build();
     }
 
     @Override

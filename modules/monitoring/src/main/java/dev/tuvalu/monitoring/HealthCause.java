@@ -29,7 +29,8 @@ public enum HealthCause {
     ZONE_LOSS_UNSAFE(Severity.DEGRADED),
     NODE_WITHOUT_ZONE(Severity.DEGRADED),
     SETTINGS_DIFFER(Severity.DEGRADED),
-    TOKEN_FILE_INVALID(Severity.DEGRADED);
+    TOKEN_FILE_INVALID(Severity.DEGRADED),
+    ZONE_LAYOUT_UNSAFE(Severity.NOTICE);
 
     private final Severity severity;
 

@@ -88,6 +88,7 @@ final class HealthEvaluator {
     ClusterHealth.Builder buildHealth() {
         Severity severity = messages.keySet().stream()
                 .map(HealthCause::getSeverity)
+                .filter(reasonSeverity -> reasonSeverity != Severity.NOTICE)
                 .max(Comparator.naturalOrder())
                 .orElse(Severity.HEALTHY);
         var health = ClusterHealth.newBuilder().setVerdict(EnumNames.formatName(severity));
@@ -155,13 +156,12 @@ final class HealthEvaluator {
             return;
         }
         for (String zone : namesByZone.keySet()) {
-            List<String> risks = ZoneLoss.listRisks(view, zone);
-            if (!risks.isEmpty()) {
-                messages.put(
-                        HealthCause.ZONE_LOSS_UNSAFE,
-                        "The cluster would not survive the loss of the zone %s: %s"
-                                .formatted(zone, String.join("; ", risks)));
-            }
+            ZoneLoss.listRisks(view, zone)
+                    .asMap()
+                    .forEach((cause, risks) -> messages.put(
+                            cause,
+                            "The cluster would not survive the loss of the zone %s: %s"
+                                    .formatted(zone, String.join("; ", risks))));
         }
     }
 

@@ -38,11 +38,15 @@ public final class HealthMonitor {
         return getEvaluator().buildHealth().build();
     }
 
-    public void registerGauges(MeterRegistry registry, Role ownRole, BooleanSupplier readiness) {
+    public static void registerReadinessGauge(MeterRegistry registry, Role ownRole, BooleanSupplier readiness) {
         Gauge.builder("tuvalu.node.ready", () -> readiness.getAsBoolean() ? 1 : 0)
                 .description("1 while this node is ready, otherwise 0")
                 .tag("role", EnumNames.formatName(ownRole))
                 .register(registry);
+    }
+
+    public void registerGauges(MeterRegistry registry, Role ownRole, BooleanSupplier readiness) {
+        registerReadinessGauge(registry, ownRole, readiness);
         for (Role role : List.of(Role.COORDINATOR, Role.INGEST, Role.TRAINER, Role.REPLICA)) {
             Gauge.builder(
                             "tuvalu.cluster.members",

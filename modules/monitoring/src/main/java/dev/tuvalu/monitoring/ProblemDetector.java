@@ -98,12 +98,10 @@ public final class ProblemDetector {
                         .setRepairEpoch(node.getStorage().getRepairEpoch())
                         .clearExposedZones()
                         .addAllExposedZones(node.getStorage().getExposedZonesList())
-                        .addNodesBuilder()
-                        .setName(storageNode.getName())
-                        .setState(storageNode.getState())
-                        .setMachine(storageNode.getMachine())
-                        .setZone(storageNode.getZone())
-                        .setSlow(storageNode.getSlow());
+                        .addNodes(storageNode.toBuilder()
+                                .clearAddress()
+                                .clearFreeBytes()
+                                .clearMinFreeBytes());
             }
         }
         return report.build();

@@ -6,6 +6,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.Empty;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.Release;
+import dev.tuvalu.core.cluster.ClusterVersions;
+import dev.tuvalu.core.proto.VersionState;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.RpcMethod;
@@ -20,6 +23,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,29 +47,37 @@ public final class FixedSettingsGuard {
      * {@code joinedQuorum}, because the store may be reachable through the other coordinators alone.
      */
     static CompletableFuture<FixedSettings> checkCoordinator(
-            NodeContext context, MetadataStore store, CompletableFuture<?> joinedQuorum) {
+            NodeContext context,
+            MetadataStore store,
+            CompletableFuture<?> joinedQuorum,
+            Supplier<VersionState> versions) {
         Function<VersionedValue, CompletableFuture<FixedSettings>> parseOrCreate =
                 stored -> stored.version() == MetadataStore.ABSENT_VERSION
                         ? createSettings(context, store)
                         : completedFuture(parseMessage("fixed settings", FixedSettings.parser(), stored.value()));
         CompletableFuture<FixedSettings> checked = joinedQuorum.thenCompose(_ -> checkSettings(
-                context, attempt -> store.read(PATH).thenComposeAsync(parseOrCreate, context.controlLoop())));
+                context,
+                ClusterVersions.OWN_RELEASE,
+                attempt -> store.read(PATH).thenComposeAsync(parseOrCreate, context.controlLoop())));
         context.transport()
                 .register(
                         GET_FIXED_SETTINGS,
                         _ -> checked.state() == Future.State.SUCCESS
-                                ? checked
+                                ? checked.thenApply(settings -> settings.toBuilder()
+                                        .setVersions(versions.get())
+                                        .build())
                                 : CompletableFuture.failedFuture(new TuvaluException(
                                         ErrorCode.UNAVAILABLE,
                                         "%s waits for a quorum of the coordinators".formatted(context.name()))));
         return checked;
     }
 
-    /** Checks any other node against the settings that a coordinator serves. */
+    /** Checks any other node against the settings and the cluster version that a coordinator serves. */
     static CompletableFuture<FixedSettings> checkMember(
-            NodeContext context, List<String> coordinators, Consumer<Throwable> onFailedAttempt) {
+            NodeContext context, Release release, List<String> coordinators, Consumer<Throwable> onFailedAttempt) {
         return checkSettings(
                 context,
+                release,
                 attempt -> fetchSettings(context, coordinators.get(attempt % coordinators.size()))
                         .whenComplete((_, error) -> {
                             if (error != null) {
@@ -92,10 +104,11 @@ public final class FixedSettingsGuard {
     }
 
     private static CompletableFuture<FixedSettings> checkSettings(
-            NodeContext context, IntFunction<CompletableFuture<FixedSettings>> readSettings) {
+            NodeContext context, Release release, IntFunction<CompletableFuture<FixedSettings>> readSettings) {
         var stored = new CompletableFuture<FixedSettings>();
         readUntilSuccess(context.controlLoop(), readSettings, 0, stored);
         return stored.thenApply(settings -> {
+            ClusterVersions.checkSupport(release, settings.getVersions());
             StoredSchema.checkConfig(settings, context.config());
             return settings;
         });

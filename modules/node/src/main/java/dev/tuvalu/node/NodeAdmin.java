@@ -5,6 +5,8 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.CheckStopRequest;
+import dev.tuvalu.api.v1.CheckStopResponse;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
@@ -16,9 +18,11 @@ import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.api.v1.UpgradeStatus;
 import dev.tuvalu.controller.membership.MembershipClient;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.cluster.UpgradeStatuses;
 import dev.tuvalu.core.cluster.Zones;
 import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.data.Schema;
@@ -29,6 +33,7 @@ import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.monitoring.HealthMonitor;
 import dev.tuvalu.monitoring.OverviewCollector;
+import dev.tuvalu.monitoring.StopCheck;
 import dev.tuvalu.shard.ShardExport;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.SnapshotSource;
@@ -90,6 +95,23 @@ record NodeAdmin(
                     .setScorer(member.getScorer())
                     .setSlow(member.getSlow()));
         }
+        for (Member coordinator : view.listMembers(Role.COORDINATOR)) {
+            topology.addStatefulNodesBuilder()
+                    .setName(coordinator.getName())
+                    .setRole(EnumNames.formatName(Role.COORDINATOR))
+                    .setUrl(coordinator.getMonitoringUrl())
+                    .setZone(coordinator.getZone());
+        }
+        for (StorageStatus.Node node :
+                view.getPlacement().getRecord().getStorage().getNodesList()) {
+            if (!node.getState().equals("missing")) {
+                topology.addStatefulNodesBuilder()
+                        .setName(node.getName())
+                        .setRole(EnumNames.formatName(Role.STORAGE))
+                        .setUrl(node.getMonitoringUrl())
+                        .setZone(node.getZone());
+            }
+        }
         for (int partition = 0; partition < schema.partitionCount(); partition++) {
             topology.addPartitionLeaders(view.getPartition(partition).getLeader());
         }
@@ -146,6 +168,30 @@ record NodeAdmin(
     @Override
     public boolean removeNode(String name) {
         return membership.removeMember(name);
+    }
+
+    @Override
+    public CompletableFuture<CheckStopResponse> checkStop(CheckStopRequest request) {
+        return overviews
+                .getHealth()
+                .thenApply(current -> CheckStopResponse.newBuilder()
+                        .addAllRisks(StopCheck.listRisks(cluster.getView(), current, request))
+                        .build());
+    }
+
+    @Override
+    public UpgradeStatus getUpgradeStatus() {
+        return UpgradeStatuses.describePlacement(cluster.requireView().getPlacement());
+    }
+
+    @Override
+    public UpgradeStatus finalizeUpgrade(int version) {
+        UpgradeStatus upgrade = getUpgradeStatus();
+        if (Integer.compareUnsigned(version, upgrade.getFinalizedVersion()) > 0) {
+            UpgradeStatuses.checkFinalizable(upgrade, version < 0 ? Integer.MAX_VALUE : version);
+            membership.requestVersion(version);
+        }
+        return upgrade;
     }
 
     /** A replica keeps a moved shard briefly, for the peers that have not received the new placement. */

@@ -3,6 +3,7 @@ package dev.tuvalu.node;
 import com.google.common.base.Throwables;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.MonitoringAddress;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -26,11 +27,6 @@ import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.transport.NettyTransport;
 import dev.tuvalu.transport.ThreadEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
-import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
-import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
-import io.micrometer.core.instrument.binder.system.UptimeMetrics;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
 import java.util.Optional;
@@ -57,6 +53,7 @@ public final class NodeRuntime implements AutoCloseable {
     public static AutoCloseable startNode(Config config) {
         var node = new NodeRuntime(MemoryLimit.fitToHeap(
                 MemoryLimit.resolveMemoryLimit(config), Runtime.getRuntime().maxMemory()));
+        node.waitForOwnAddress();
         if (node.settings.role() == Role.STORAGE) {
             node.startStorage(config);
             return node;
@@ -75,9 +72,19 @@ public final class NodeRuntime implements AutoCloseable {
         resources.close();
     }
 
+    /** A node without durable state that listens on all addresses never looks its own name up. */
+    private void waitForOwnAddress() {
+        boolean listensOnHost = settings.listenHost().equals(settings.host());
+        if (listensOnHost || settings.role() == Role.COORDINATOR || settings.role() == Role.STORAGE) {
+            OwnAddress.waitForResolution(settings.host(), listensOnHost);
+        }
+    }
+
     private void startStorage(Config storageConfig) {
         StorageServer server = StorageServer.start(
                 storageConfig, storageConfig.getDuration("checkpoint.interval"), OrphanLedgerDetector::selectOrphans);
+        PrometheusMeterRegistry metrics = NodeMonitoring.createMetrics(resources);
+        resources.addResource(NodeMonitoring.startListener(config, settings, metrics, server::getUnreadyReason));
         resources.addResource(
                 StopWitnessTask.start(server, settings.coordinators(), SecuritySettings.fromConfig(storageConfig)));
         resources.addResource(server);
@@ -103,7 +110,8 @@ public final class NodeRuntime implements AutoCloseable {
                 Math.clamp(coreCount / 2, 1, MAX_TRANSPORT_THREADS)));
         coordinator.ifPresent(server -> RecoveryPeers.registerHandler(transport, server));
         coordinator.ifPresent(server -> QuorumWaits.registerHandlers(transport, server));
-        PrometheusMeterRegistry metrics = createMetrics(transport);
+        PrometheusMeterRegistry metrics = NodeMonitoring.createMetrics(resources);
+        transport.bindTo(metrics);
         List<EventLoop> dataLoops = IntStream.range(0, Math.min(coreCount, MAX_DATA_LOOPS))
                 .<EventLoop>mapToObj(index -> resources.addResource(new ThreadEventLoop("data-" + index)))
                 .toList();
@@ -116,13 +124,20 @@ public final class NodeRuntime implements AutoCloseable {
                 metrics);
         var assembler = new RoleAssembler(
                 context,
-                settings.createMember(transport.getAddress(), security.tls().isPresent()),
+                settings.createMember(
+                        transport.getAddress(), security.tls().isPresent(), MonitoringAddress.fromConfig(config)),
                 settings.coordinators());
         Cluster cluster = assembler.getCluster();
+        NodeMonitoring.registerVersionGauge(metrics, cluster);
         coordinator.ifPresent(server -> resources.addResource(
                 server.resignWhileSlow(() -> cluster.getView().isSlow(settings.name()))));
         if (settings.role() == Role.COORDINATOR) {
             CoordinatorServer server = coordinator.orElseThrow();
+            // The listener precedes the heartbeat that reports the version.
+            cluster.addListener(() -> server.recordFinalizedVersion(
+                    cluster.getView().getPlacement().getVersions().getFinalized()));
+            resources.addResource(
+                    NodeMonitoring.startListener(config, settings, metrics, () -> getUnreadyReason(server, cluster)));
             assembler.startCoordinator(connectStorage(cluster, metrics), server.getReadiness(), server.getDiskStalls());
             return assembler.getStarted();
         }
@@ -141,6 +156,18 @@ public final class NodeRuntime implements AutoCloseable {
         // Resources close in reverse order, so the node still serves while it leaves.
         resources.addResource(() -> assembler.leaveCluster().join());
         return assembler.getStarted();
+    }
+
+    /** Once a coordinator is ready, another one can stop. */
+    private String getUnreadyReason(CoordinatorServer server, Cluster cluster) {
+        if (!server.inspectDisk(/* acceptsLoss= */ false).isEmpty()) {
+            return "This coordinator is not in a quorum";
+        }
+        if (server.getDiskStalls().isOwnDiskStalled()) {
+            return "This coordinator's disk is stalled";
+        }
+        Member member = cluster.getView().findMember(settings.name());
+        return member == null || !member.getReady() ? "No placement lists this coordinator as ready yet" : "";
     }
 
     private DormantDisk openDisk(NodeContext context) {
@@ -176,17 +203,6 @@ public final class NodeRuntime implements AutoCloseable {
         NodeServices services = assembler.startReplica(memory, isWarm::get);
         var _ = warmUp.compileRequestPath(services.admin(), metrics).whenComplete((_, _) -> isWarm.set(true));
         return services;
-    }
-
-    private PrometheusMeterRegistry createMetrics(NettyTransport transport) {
-        var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        transport.bindTo(metrics);
-        new ProcessorMetrics().bindTo(metrics);
-        new UptimeMetrics().bindTo(metrics);
-        new ResidentMemoryMetrics().bindTo(metrics);
-        new JvmMemoryMetrics().bindTo(metrics);
-        resources.addResource(new JvmGcMetrics()).bindTo(metrics);
-        return metrics;
     }
 
     private Storage connectStorage(Cluster cluster, MeterRegistry metrics) {

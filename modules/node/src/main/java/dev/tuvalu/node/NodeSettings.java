@@ -6,6 +6,8 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
+import dev.tuvalu.core.cluster.ClusterVersions;
+import dev.tuvalu.core.cluster.MonitoringAddress;
 import dev.tuvalu.core.cluster.Zones;
 import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.proto.Member;
@@ -64,7 +66,7 @@ record NodeSettings(
         return port + 1;
     }
 
-    Member createMember(String address, boolean usesTls) {
+    Member createMember(String address, boolean usesTls, MonitoringAddress monitoring) {
         String url = publicUrl.isEmpty()
                 ? (usesTls ? "https://" : "http://") + HostAndPort.fromParts(host, getPublicPort())
                 : publicUrl;
@@ -73,8 +75,10 @@ record NodeSettings(
                 .setRole(role)
                 .setAddress(address)
                 .setUrl(role == Role.COORDINATOR ? "" : url)
+                .setMonitoringUrl(role == Role.COORDINATOR ? monitoring.url() : "")
                 .setMachine(machine)
                 .setZone(zone)
+                .setRelease(ClusterVersions.OWN_RELEASE)
                 .build();
     }
 }

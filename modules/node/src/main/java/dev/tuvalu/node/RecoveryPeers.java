@@ -5,6 +5,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import com.typesafe.config.Config;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.runtime.LiveConfig;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.RpcMethod;
@@ -110,7 +111,8 @@ public final class RecoveryPeers implements AutoCloseable {
 
     /** Returns a context whose transport reaches the cluster's nodes. Fails if the configuration is another cluster's. */
     public NodeContext joinCluster() throws Exception {
-        FixedSettings settings = FixedSettingsGuard.checkMember(unboundContext, coordinators, _ -> {})
+        FixedSettings settings = FixedSettingsGuard.checkMember(
+                        unboundContext, ClusterVersions.OWN_RELEASE, coordinators, _ -> {})
                 .get(JOIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         var transport = new ClusterTransport(unboundContext.transport());
         transport.bindCluster(settings.getClusterId());

@@ -113,21 +113,29 @@ public final class RoleAssembler {
                         .build()));
         var sealer = new LogSealer(context, cluster, storage);
         var collector = new LedgerCollector(storage, context.controlLoop(), LogSettings.fromConfig(context.config()));
-        startAfter(FixedSettingsGuard.checkCoordinator(unboundContext, storage.metadata(), joinedQuorum), clusterId -> {
-            sealer.start();
-            controller.start(clusterId);
-            controller.registerRollbackHandler(context.transport());
-            collector.start(controller::isActing);
-            NodeSampler.registerHandler(context, status);
-        });
+        startAfter(
+                FixedSettingsGuard.checkCoordinator(
+                        unboundContext,
+                        storage.metadata(),
+                        joinedQuorum,
+                        () -> cluster.getView().getPlacement().getVersions()),
+                clusterId -> {
+                    sealer.start();
+                    controller.start(clusterId);
+                    controller.registerRollbackHandler(context.transport());
+                    collector.start(controller::isActing);
+                    NodeSampler.registerHandler(context, status);
+                });
     }
 
     public NodeServices startIngest(Storage storage, BooleanSupplier isWarm) {
         var health = new StorageHealth(storage, context.controlLoop());
         var ingest = new IngestNode(context, cluster, health.getMonitoredStorage());
-        health.start();
         NodeAdmin admin = joinCluster(new MemberRole(
-                ingest::start,
+                () -> {
+                    health.start();
+                    ingest.start();
+                },
                 () -> health.isProbed() && ingest.isReady(),
                 () -> addPreparation(
                         health.completeReport(ingest.createReport()),
@@ -143,9 +151,11 @@ public final class RoleAssembler {
         var health = new StorageHealth(storage, context.controlLoop());
         var trainer = new TrainerNode(context, cluster, health.getMonitoredStorage(), memory);
         var capacity = new CapacityReporter(context, cluster, trainer.getStore(), Role.TRAINER);
-        health.start();
         NodeAdmin admin = joinCluster(new MemberRole(
-                trainer::start,
+                () -> {
+                    health.start();
+                    trainer.start();
+                },
                 () -> health.isProbed() && trainer.isReady(),
                 () -> addPreparation(
                         health.completeReport(trainer.getStore().addMemoryReport(trainer.createReport())),
@@ -206,7 +216,10 @@ public final class RoleAssembler {
         NodeSampler.registerHandler(context, admin::getStatus);
         startAfter(
                 FixedSettingsGuard.checkMember(
-                        unboundContext, coordinators, error -> joinError = ": " + error.getMessage()),
+                        unboundContext,
+                        self.getRelease(),
+                        coordinators,
+                        error -> joinError = ": " + error.getMessage()),
                 clusterId -> {
                     joinError = "";
                     role.start().run();

@@ -3,6 +3,7 @@ package dev.tuvalu.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
@@ -20,9 +21,15 @@ class FixedSettingsGuardTest {
         var joinedQuorum = new CompletableFuture<Boolean>();
         List<String> errors = new ArrayList<>();
         var started = FixedSettingsGuard.checkCoordinator(
-                coordinator.getContext(), coordinator.getStorage().metadata(), joinedQuorum);
+                coordinator.getContext(),
+                coordinator.getStorage().metadata(),
+                joinedQuorum,
+                () -> ClusterVersions.createState(1));
         var admitted = FixedSettingsGuard.checkMember(
-                member.getContext(), List.of(coordinator.getName()), error -> errors.add(String.valueOf(error)));
+                member.getContext(),
+                ClusterVersions.OWN_RELEASE,
+                List.of(coordinator.getName()),
+                error -> errors.add(String.valueOf(error)));
 
         simulator.runFor(Duration.ofSeconds(5));
 
@@ -30,6 +37,9 @@ class FixedSettingsGuardTest {
         assertThat(errors).last().asString().contains("coordinator-0 waits for a quorum");
         joinedQuorum.complete(true);
         simulator.runUntil(admitted::isDone, Duration.ofSeconds(5));
-        assertThat(admitted).isCompletedWithValue(started.resultNow());
+        assertThat(admitted)
+                .isCompletedWithValue(started.resultNow().toBuilder()
+                        .setVersions(ClusterVersions.createState(1))
+                        .build());
     }
 }

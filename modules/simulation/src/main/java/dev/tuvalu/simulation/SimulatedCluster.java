@@ -7,6 +7,8 @@ import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.Release;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.cluster.TokenIssuer;
 import dev.tuvalu.core.proto.Role;
@@ -35,12 +37,19 @@ public final class SimulatedCluster {
     private final Simulator simulator;
     private final Config config;
     private final int zoneCount;
+    private final Release release;
     private final History history;
     private final SimulatedClient client;
     private final List<SimulatedNode> nodes = new ArrayList<>();
 
     /** Starts every process; no simulated time passes. */
     public SimulatedCluster(long seed, ClusterSpec spec) {
+        this(seed, spec, ClusterVersions.OWN_RELEASE);
+    }
+
+    /** The cluster gets the highest version of {@code release}, which its nodes report. */
+    public SimulatedCluster(long seed, ClusterSpec spec, Release release) {
+        this.release = release;
         this.simulator = new Simulator(seed);
         this.config = Configuration.loadConfig(null, spec.overrides());
         this.zoneCount = spec.zoneCount();
@@ -69,6 +78,7 @@ public final class SimulatedCluster {
                         .withFallback(config),
                 name,
                 role,
+                release,
                 COORDINATORS,
                 history));
         return nodes.getLast();

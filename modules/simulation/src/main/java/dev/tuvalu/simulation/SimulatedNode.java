@@ -8,6 +8,7 @@ import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.Release;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
@@ -43,11 +44,19 @@ public final class SimulatedNode {
     private @Nullable NodeServices services;
     private boolean isWarm = true;
     private String zone;
+    private Release release;
     private Supplier<CompletableFuture<Void>> leaveCluster = () -> completedFuture(null);
     private @Nullable Cluster cluster;
 
     SimulatedNode(
-            Simulator simulator, Config config, String name, Role role, List<String> coordinators, History history) {
+            Simulator simulator,
+            Config config,
+            String name,
+            Role role,
+            Release release,
+            List<String> coordinators,
+            History history) {
+        this.release = release;
         this.member = Member.newBuilder()
                 .setName(name)
                 .setRole(role)
@@ -78,6 +87,11 @@ public final class SimulatedNode {
     /** Restarts the process with the cluster's configuration and {@code overrides}, such as {@code KEY=VALUE}. */
     public void restartWithOverrides(String overrides) {
         process.restart(ConfigFactory.parseString(overrides).withFallback(config));
+    }
+
+    /** Sets the release that the node reports from its next start on. */
+    public void setRelease(Release release) {
+        this.release = release;
     }
 
     /** Acts as on SIGTERM; the process exits some time later. */
@@ -161,7 +175,9 @@ public final class SimulatedNode {
     private void startRole(SimulatedProcess started) {
         zone = Zones.readZone(started.getContext().config());
         var assembler = new RoleAssembler(
-                started.getContext(), member.toBuilder().setZone(zone).build(), coordinators);
+                started.getContext(),
+                member.toBuilder().setZone(zone).setRelease(release).build(),
+                coordinators);
         cluster = assembler.getCluster();
         leaveCluster = assembler::leaveCluster;
         if (member.getRole() == Role.TRAINER) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.Release;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -38,8 +39,8 @@ final class Scenario {
     final Traffic traffic;
     final Requests requests;
 
-    private Scenario(long seed, ClusterSpec spec) {
-        cluster = new SimulatedCluster(seed, spec);
+    private Scenario(SimulatedCluster cluster) {
+        this.cluster = cluster;
         simulator = cluster.getSimulator();
         network = simulator.getNetwork();
         traffic = new Traffic(cluster);
@@ -52,7 +53,14 @@ final class Scenario {
     }
 
     static Scenario startIdle(long seed, ClusterSpec spec) {
-        return new Scenario(seed, spec);
+        return new Scenario(new SimulatedCluster(seed, spec));
+    }
+
+    /** Starts a cluster with traffic, whose nodes report {@code release}. */
+    static Scenario startWithRelease(ClusterSpec spec, Release release) {
+        var scenario = new Scenario(new SimulatedCluster(1, spec, release));
+        scenario.traffic.start();
+        return scenario;
     }
 
     static Scenario startWithTraffic(ClusterSpec spec) {

@@ -25,7 +25,8 @@ class ZoneVerdictTest {
     void clusterWithTwoZonesIsToldWhichLossItDoesNotSurvive() {
         var scenario = Scenario.startIdle(new ClusterSpec(2, 2, 2, 2, SPEC.overrides()));
 
-        assertThat(listMessages(scenario, HealthCause.ZONE_LOSS_UNSAFE))
+        assertHealthy(scenario);
+        assertThat(listMessages(scenario, HealthCause.ZONE_LAYOUT_UNSAFE))
                 .containsExactly(
                         "The cluster would not survive the loss of the zone zone-0: 1 of 3 coordinators would remain, which is no majority");
     }
@@ -34,7 +35,8 @@ class ZoneVerdictTest {
     void verdictNamesTheRolesThatOnlyOneZoneHas() {
         var scenario = Scenario.startIdle(new ClusterSpec(1, 1, 1, 3, SPEC.overrides()));
 
-        assertThat(listMessages(scenario, HealthCause.ZONE_LOSS_UNSAFE))
+        assertHealthy(scenario);
+        assertThat(listMessages(scenario, HealthCause.ZONE_LAYOUT_UNSAFE))
                 .singleElement(STRING)
                 .contains("zone-0", "startup_grace", "ready ingest node", "has a trainer", "ready replica");
     }
@@ -43,9 +45,25 @@ class ZoneVerdictTest {
     void verdictNamesTheShardsThatOnlyOneZoneServes() {
         var scenario = Scenario.startIdle(SPEC.withZones(3).withOverrides("serving.copies=1"));
 
-        assertThat(listMessages(scenario, HealthCause.ZONE_LOSS_UNSAFE))
+        assertHealthy(scenario);
+        assertThat(listMessages(scenario, HealthCause.ZONE_LAYOUT_UNSAFE))
                 .hasSize(3)
                 .allMatch(message -> message.contains("no ready replica in another zone has all rows of shard"));
+    }
+
+    @Test
+    void riskFromAFaultIsDegradedBesideTheNoticeOfTheLayout() {
+        var scenario = Scenario.startIdle(new ClusterSpec(2, 2, 2, 2, SPEC.overrides()));
+
+        scenario.cluster.getNode("replica-1").getProcess().crash();
+        scenario.simulator.runFor(ofSeconds(4));
+
+        assertThat(listMessages(scenario, HealthCause.ZONE_LOSS_UNSAFE))
+                .containsExactly(
+                        "The cluster would not survive the loss of the zone zone-0: no other zone has a ready replica");
+        assertThat(listMessages(scenario, HealthCause.ZONE_LAYOUT_UNSAFE))
+                .singleElement(STRING)
+                .endsWith("no majority");
     }
 
     @Test
@@ -93,6 +111,11 @@ class ZoneVerdictTest {
         assertThat(scores).allMatch(score -> !score.resultNow().getStale());
         assertThat(scenario.cluster.getNode("ingest-0").getAdmin().getVerdict().getReasonsList())
                 .isEmpty();
+    }
+
+    private static void assertHealthy(Scenario scenario) {
+        assertThat(scenario.cluster.getNode("ingest-0").getAdmin().getVerdict().getVerdict())
+                .isEqualTo("healthy");
     }
 
     private static List<String> listMessages(Scenario scenario, HealthCause cause) {

@@ -21,6 +21,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The ZooKeeper server of a coordinator, in this process. With {@code storage.zookeeper_servers} it runs nothing. A
@@ -29,6 +31,7 @@ import java.util.function.BooleanSupplier;
  * <p>The server needs no JVM flags, and a heap of 128 MiB.
  */
 public final class CoordinatorServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorServer.class);
     private static final Duration HEALTH_POLL_INTERVAL = Duration.ofMillis(250);
 
     /** Longer than the probation after a single stall, which is not worth an election. */
@@ -88,6 +91,17 @@ public final class CoordinatorServer implements AutoCloseable {
             member.ifPresent(QuorumMember::acceptLoss);
         }
         return description;
+    }
+
+    /** Makes this disk, and this server's peers, refuse the releases that do not support {@code version}. A failure is only logged, because the metadata has the version too. */
+    public void recordFinalizedVersion(int version) {
+        try {
+            if (member.isPresent()) {
+                member.get().recordFinalizedVersion(version);
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Cannot record cluster version {}: {}", version, e.toString());
+        }
     }
 
     public QuorumWait describeWait() {

@@ -17,6 +17,7 @@ import dev.tuvalu.storage.bookkeeper.RegistrationWatches;
 import dev.tuvalu.storage.bookkeeper.StorageDrain;
 import dev.tuvalu.storage.bookkeeper.StorageMembership;
 import dev.tuvalu.storage.bookkeeper.StorageMonitor;
+import dev.tuvalu.storage.bookkeeper.StorageVersions;
 import dev.tuvalu.storage.common.BlockingCalls;
 import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
@@ -117,6 +118,7 @@ public final class StorageClient implements AutoCloseable {
      * elsewhere. The cluster then no longer expects the node.
      */
     public void drainStorageNode(HostAndPort address, Duration timeout) throws Exception {
+        checkClusterVersion();
         BookKeeperConnection bookKeeper = awaitConnection();
         var membership = new StorageMembership(storage.metadata());
         new StorageDrain(
@@ -128,6 +130,11 @@ public final class StorageClient implements AutoCloseable {
                         address)
                 .drainNode(timeout);
         membership.removeMember(address);
+    }
+
+    /** Throws {@code UnsupportedVersionException} unless this release may change the cluster's data. Must precede a command's writes. */
+    public void checkClusterVersion() throws Exception {
+        new StorageVersions(storage.metadata()).checkPlacementAndDisks();
     }
 
     /** Blocks until this client has connected. */

@@ -16,6 +16,7 @@ import dev.tuvalu.storage.bookkeeper.DrainRequests;
 import dev.tuvalu.storage.bookkeeper.FileRollover;
 import dev.tuvalu.storage.bookkeeper.OrphanSelector;
 import dev.tuvalu.storage.bookkeeper.StorageMembership;
+import dev.tuvalu.storage.bookkeeper.StorageVersions;
 import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.common.StorageSettings;
@@ -24,6 +25,7 @@ import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.GuardedLedgerStorage;
 import dev.tuvalu.storage.disk.ProcessRestart;
 import dev.tuvalu.storage.disk.StopWitness;
+import dev.tuvalu.storage.disk.VersionFile;
 import dev.tuvalu.storage.proto.StopClaim;
 import dev.tuvalu.storage.proto.StopConfirmation;
 import dev.tuvalu.storage.zookeeper.FailoverZooKeeper;
@@ -79,6 +81,7 @@ public final class StorageServer implements AutoCloseable {
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final StopWitness witness;
     private volatile @Nullable RunningBookie running;
+    private volatile @Nullable BookieMaintenance maintenance;
     private volatile boolean isLaunching;
     private volatile boolean closed;
 
@@ -92,6 +95,7 @@ public final class StorageServer implements AutoCloseable {
         ProcessRestart.waitForDiskSpace(settings.dataDirectory(), BookieDisk.measureJournalBytes(settings));
         directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
         lockedAtNanos = System.nanoTime();
+        var _ = VersionFile.open(BookieDisk.getBookieDirectory(settings));
         witness = new StopWitness(BookieDisk.getBookieDirectory(settings), settings.machine());
         configuration = BookKeeperConfigurations.createBookieConfiguration(storageSettings, settings);
     }
@@ -127,6 +131,17 @@ public final class StorageServer implements AutoCloseable {
     public boolean isConnected() {
         RunningBookie bookie = running;
         return bookie != null && bookie.registry().getZooKeeper().getState().isConnected();
+    }
+
+    /** Returns the empty string once this node has all of its copies and accepts writes, so that another one can stop. */
+    public String getUnreadyReason() {
+        BookieMaintenance current = maintenance;
+        if (closed) {
+            return "This storage node is stopping";
+        }
+        return current == null || !isConnected()
+                ? "This storage node waits for the coordinators, or is starting"
+                : current.getUnreadyReason();
     }
 
     /** See {@link StopWitness#confirmClaim}. */
@@ -218,13 +233,18 @@ public final class StorageServer implements AutoCloseable {
             }
         });
 
+        PeriodicTask.start("cluster-version", StorageVersions.POLL_INTERVAL, () -> {
+            if (!closed) {
+                new StorageVersions(metadata).followPlacement(disk.getVersionFile(), configuration.getBookieId());
+            }
+        });
         var rollover = new FileRollover(bookie, rolloverInterval);
         PeriodicTask.start("file-rollover", BookieMaintenance.INTERVAL, () -> {
             if (!closed) {
                 rollover.requestDueRollover();
             }
         });
-        var maintenance = new BookieMaintenance(
+        var startedMaintenance = new BookieMaintenance(
                 configuration,
                 bookKeeper,
                 registry.getZooKeeper(),
@@ -232,13 +252,14 @@ public final class StorageServer implements AutoCloseable {
                 membership,
                 storageSettings.metadataRoot(),
                 orphanSelector);
+        maintenance = startedMaintenance;
         registry.setRegistrationListener(() -> callWithRetries(() -> {
-            maintenance.invalidateAudit();
+            startedMaintenance.invalidateAudit();
             return true;
         }));
         PeriodicTask.start("bookie-maintenance", BookieMaintenance.POLL_INTERVAL, () -> {
             if (!closed) {
-                maintenance.runMaintenance();
+                startedMaintenance.runMaintenance();
             }
         });
     }

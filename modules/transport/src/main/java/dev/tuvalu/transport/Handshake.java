@@ -40,7 +40,10 @@ import org.jspecify.annotations.Nullable;
 final class Handshake extends ByteToMessageDecoder {
     static final int MAGIC = 0x54555641;
 
-    /** Raised with every change of a message between nodes. */
+    /**
+     * The version of this handshake and of the frames. It stays constant from here on, because nodes of consecutive releases
+     * must connect during an upgrade. The cluster version decides which messages they send.
+     */
     static final int PROTOCOL_VERSION = 6;
 
     static final int NONCE_BYTES = 32;
@@ -128,8 +131,8 @@ final class Handshake extends ByteToMessageDecoder {
         }
         if (version != PROTOCOL_VERSION) {
             throw new ProtocolException(
-                    ("the peer's protocol version is %d; expected %d. It runs another release of Tuvalu, and all nodes of a"
-                                    + " cluster must be upgraded together")
+                    ("the peer's protocol version is %d; expected %d. It runs another release of Tuvalu, and the"
+                                    + " upgrade between these two needs a stop of all nodes")
                             .formatted(version, PROTOCOL_VERSION));
         }
         peerGreeting = greetingBytes;

@@ -1,6 +1,7 @@
 package dev.tuvalu.cli.local;
 
 import dev.tuvalu.client.ClientSettings;
+import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,12 @@ public record ClusterEndpoint(
 
     public ClientSettings.Builder createCommandSettingsBuilder() {
         return createSettingsBuilder().setReadTimeout(COMMAND_READ_TIMEOUT);
+    }
+
+    /** Connects to a node that has a current placement, if any has one. */
+    public NodeClient connectCurrentNode() {
+        ClientSettings settings = createCommandSettings();
+        return NodeClient.connect(NodeProbe.findCurrentNode(seedUrls, settings).url(), settings);
     }
 
     public GrpcConnection openConnection() {

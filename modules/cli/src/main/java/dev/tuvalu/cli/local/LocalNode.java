@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param pid the node's latest process, which may have exited
  * @param processStart distinguishes that process from a later one with the same pid
  * @param port the first of the node's ports
+ * @param monitoringUrl serves {@code /healthz}, {@code /readyz} and {@code /metrics}; null if an earlier release started the node
  * @param zone the {@code node.zone} of the latest process
  */
 public record LocalNode(
@@ -18,6 +19,7 @@ public record LocalNode(
         String processStart,
         int port,
         @Nullable String url,
+        @Nullable String monitoringUrl,
         @Nullable String dataDirectory,
         @Nullable String zone) {
     public boolean hasRole(NodeRole expectedRole) {
@@ -38,6 +40,6 @@ public record LocalNode(
     }
 
     LocalNode withoutProcess() {
-        return new LocalNode(name, role, pid, "", port, url, dataDirectory, zone);
+        return new LocalNode(name, role, pid, "", port, url, monitoringUrl, dataDirectory, zone);
     }
 }

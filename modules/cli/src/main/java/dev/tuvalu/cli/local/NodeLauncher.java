@@ -16,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts {@code bin/tuvalu node} for the nodes of one local cluster. */
@@ -53,8 +54,12 @@ final class NodeLauncher {
     }
 
     void checkPorts(NodeSlot slot) throws IOException {
-        for (int offset = 0; offset < slot.role().portsPerNode; offset++) {
-            int port = slot.getFirstPort(basePort) + offset;
+        int firstPort = slot.getFirstPort(basePort);
+        IntStream monitoringPorts =
+                slot.role().isStateful() ? IntStream.of(getMonitoringPort(slot)) : IntStream.empty();
+        for (int port : IntStream.concat(
+                        IntStream.range(firstPort, firstPort + slot.role().portsPerNode), monitoringPorts)
+                .toArray()) {
             if (!isPortFree(port)) {
                 throw new IOException(
                         "Port %d of %s is in use; stop the process that uses it or choose another --base-port"
@@ -84,8 +89,22 @@ final class NodeLauncher {
         environment.merge("TUVALU_JAVA_OPTS", " -Djava.io.tmpdir=" + resetTemporaryDirectory(name), String::concat);
         long pid = builder.start().pid();
         String scheme = security.tls().isPresent() ? "https" : "http";
-        String url = slot.role().isStateful() ? null : "%s://%s:%d".formatted(scheme, NodeSlot.HOST, port + 1);
-        return new LocalNode(name, slot.role(), pid, Processes.readProcessStart(pid), port, url, dataDirectory, zone);
+        boolean isStateful = slot.role().isStateful();
+        String url = "%s://%s:%d".formatted(scheme, NodeSlot.HOST, isStateful ? getMonitoringPort(slot) : port + 1);
+        return new LocalNode(
+                name,
+                slot.role(),
+                pid,
+                Processes.readProcessStart(pid),
+                port,
+                isStateful ? null : url,
+                url,
+                dataDirectory,
+                zone);
+    }
+
+    private int getMonitoringPort(NodeSlot slot) {
+        return slot.getMonitoringPort(basePort, memory.trainerCount());
     }
 
     private List<String> buildCommand(
@@ -113,6 +132,9 @@ final class NodeLauncher {
                     MoreFiles.listFiles(directory.getDataDirectory()),
                     memory.trainerCount() + memory.replicaCount());
             command.add("--set=%s=%d".formatted(LocalDisk.MAX_DISK_KEY, limitBytes));
+        }
+        if (slot.role().isStateful()) {
+            command.add("--set=node.monitoring_port=" + getMonitoringPort(slot));
         }
         if (zone != null) {
             command.add("--zone=" + zone);

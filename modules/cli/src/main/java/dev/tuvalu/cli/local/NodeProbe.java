@@ -28,6 +28,8 @@ public final class NodeProbe {
 
     private static final int MAX_OUTDATED_RESPONSES = 3;
 
+    record HealthResponse(String url, ClusterHealth health) {}
+
     private NodeProbe() {}
 
     public static CompletableFuture<StatusResponse> fetchStatus(String url, ClientSettings settings) {
@@ -41,23 +43,28 @@ public final class NodeProbe {
      * @throws TuvaluException if no node responds
      */
     public static ClusterHealth fetchHealth(List<String> urls, ClientSettings settings) {
-        List<ClusterHealth> outdated = new ArrayList<>();
+        return findCurrentNode(urls, settings).health();
+    }
+
+    /** Selects the node for {@link #fetchHealth}. */
+    static HealthResponse findCurrentNode(List<String> urls, ClientSettings settings) {
+        List<HealthResponse> outdated = new ArrayList<>();
         List<String> failures = new ArrayList<>();
         for (int index = 0; index < urls.size() && outdated.size() < MAX_OUTDATED_RESPONSES; index++) {
             try {
                 ClusterHealth health = callNode(urls.get(index), settings, NodeClient::getHealth)
                         .join();
                 if (health.getReasonsList().stream().noneMatch(HealthCause.NO_CONTROLLER::matches)) {
-                    return health;
+                    return new HealthResponse(urls.get(index), health);
                 }
-                outdated.add(health);
+                outdated.add(new HealthResponse(urls.get(index), health));
             } catch (CompletionException e) {
                 throwIfUnauthenticated(urls.get(index), e);
                 failures.add(String.valueOf(EventLoop.unwrapFailure(e).getMessage()));
             }
         }
         return outdated.stream()
-                .max(Comparator.comparingInt(ClusterHealth::getNodesCount))
+                .max(Comparator.comparingInt(response -> response.health().getNodesCount()))
                 .orElseThrow(() -> new TuvaluException(
                         ErrorCode.UNAVAILABLE,
                         "No node returned the cluster's health: " + String.join("; ", failures)));

@@ -1,5 +1,6 @@
 package dev.tuvalu.cli.local;
 
+import dev.tuvalu.core.cluster.MonitoringAddress;
 import dev.tuvalu.core.data.EnumNames;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,6 +15,9 @@ record NodeSlot(NodeRole role, int index) {
     private static final int EXTRA_STORAGE_PORT_OFFSET = 76;
 
     private static final int EXTRA_INGEST_PORT_OFFSET = 78;
+
+    /** The coordinators' and then the storage nodes' monitoring ports precede those, unless the trainers need them. */
+    private static final int MONITORING_PORT_OFFSET = 66;
 
     static List<NodeSlot> listSlots(NodeRole role, int nodeCount) {
         return IntStream.range(0, nodeCount)
@@ -41,6 +45,17 @@ record NodeSlot(NodeRole role, int index) {
 
     String getName() {
         return role + "-" + index;
+    }
+
+    /** Returns the {@code node.monitoring_port} of a coordinator or a storage node. */
+    int getMonitoringPort(int basePort, int trainerCount) {
+        if (new NodeSlot(NodeRole.TRAINER, trainerCount - 1).getFirstPort(0) >= MONITORING_PORT_OFFSET) {
+            return getFirstPort(basePort) + MonitoringAddress.DEFAULT_PORT_OFFSET;
+        }
+        return basePort
+                + MONITORING_PORT_OFFSET
+                + index
+                + (role == NodeRole.STORAGE ? NodeRole.COORDINATOR.maxNodeCount : 0);
     }
 
     int getFirstPort(int basePort) {

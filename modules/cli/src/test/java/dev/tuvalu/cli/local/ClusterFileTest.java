@@ -33,6 +33,7 @@ class ClusterFileTest {
                 Processes.readProcessStart(pid),
                 7480,
                 "http://127.0.0.1:7481",
+                "http://127.0.0.1:7481",
                 null,
                 null);
         directory = new ClusterDirectory(root);
@@ -47,7 +48,7 @@ class ClusterFileTest {
         assertThat(json.get("api_token").asText()).isEqualTo("token");
         assertThat(json.at("/nodes/0").fieldNames())
                 .toIterable()
-                .containsExactlyInAnyOrder("name", "role", "pid", "process_start", "port", "url");
+                .containsExactlyInAnyOrder("name", "role", "pid", "process_start", "port", "url", "monitoring_url");
         assertThat(ClusterFile.readFile(directory)).isEqualTo(file);
     }
 

@@ -84,6 +84,7 @@ class DirectoryCopiesTest {
                     7480,
                     null,
                     null,
+                    null,
                     null);
             ClusterFile.readFile(original).withNode(node).writeFile(original);
             var renamed = new ClusterDirectory(Files.move(original.root(), root.resolve("renamed")));

@@ -22,7 +22,8 @@ class ProcessesTest {
     void startProcess() throws IOException {
         parent = new ProcessBuilder("sh", "-c", "sleep 600 & echo $!; exec sleep 600").start();
         long pid = Long.parseLong(parent.inputReader(UTF_8).readLine());
-        node = new LocalNode("replica-0", NodeRole.REPLICA, pid, Processes.readProcessStart(pid), 0, null, null, null);
+        node = new LocalNode(
+                "replica-0", NodeRole.REPLICA, pid, Processes.readProcessStart(pid), 0, null, null, null, null);
     }
 
     @AfterEach
@@ -56,7 +57,7 @@ class ProcessesTest {
     @Test
     void sendsNoSignalToAnotherProcessWithTheSamePid() throws IOException {
         var earlierNode =
-                new LocalNode("replica-0", NodeRole.REPLICA, node.pid(), "earlier-boot/1", 0, null, null, null);
+                new LocalNode("replica-0", NodeRole.REPLICA, node.pid(), "earlier-boot/1", 0, null, null, null, null);
 
         Processes.stopNodes(List.of(earlierNode));
 

@@ -73,6 +73,7 @@ public final class HeartbeatResponder {
         }
         HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder()
                 .setClusterId(membership.getClusterId())
+                .setVersions(membership.getVersions())
                 .setActing(clockOffsetNanos.isPresent())
                 .setClusterBusy(isClusterBusy.getAsBoolean())
                 .setPlacementVersion(version)

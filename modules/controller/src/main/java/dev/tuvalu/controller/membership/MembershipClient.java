@@ -10,10 +10,12 @@ import dev.tuvalu.controller.placement.PlanCodec;
 import dev.tuvalu.controller.proto.HeartbeatRequest;
 import dev.tuvalu.controller.proto.HeartbeatResponse;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.proto.VersionState;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LiveConfig;
 import dev.tuvalu.core.runtime.NodeContext;
@@ -37,6 +39,11 @@ public final class MembershipClient {
     /** The fraction of the failure timeout after which a node votes, so that a takeover precedes any expiry. */
     private static final double VOTE_THRESHOLD = 0.7;
 
+    /** A refused finalization must not take effect later, when its last blocking node has been upgraded. */
+    private static final Duration VERSION_REQUEST_DURATION = Duration.ofSeconds(1);
+
+    private record VersionRequest(int version, long endNanos) {}
+
     private final NodeContext context;
     private final EventLoop loop;
     private final Cluster cluster;
@@ -57,6 +64,8 @@ public final class MembershipClient {
     private volatile long controllerResponseNanos;
     private volatile boolean drainRequested;
     private volatile boolean stopRequested;
+    private volatile VersionState versions = VersionState.getDefaultInstance();
+    private volatile VersionRequest versionRequest = new VersionRequest(0, 0);
 
     /** Creates a client that calls {@code reportSupplier} on the control loop before each heartbeat. */
     public MembershipClient(
@@ -102,6 +111,17 @@ public final class MembershipClient {
     /** Requests that the controller move this node's work away. The request lasts until the process ends. */
     public void requestDrain() {
         drainRequested = true;
+    }
+
+    /** Asks the controller to finalize {@code version}. The caller repeats the request until the placement has it. */
+    public void requestVersion(int version) {
+        versionRequest = new VersionRequest(version, loop.getNanos() + VERSION_REQUEST_DURATION.toNanos());
+        loop.execute(() -> sendHeartbeats(controllerAddresses));
+    }
+
+    /** Returns the highest cluster versions of the plans that this process has applied. */
+    public VersionState getVersions() {
+        return versions;
     }
 
     /** Returns whether no other node depends on this one. The last node of a role never reaches this state. */
@@ -207,6 +227,8 @@ public final class MembershipClient {
         if (decoded.getVersion() <= plan.getVersion()) {
             return;
         }
+        ClusterVersions.checkSupport(self.getRelease(), decoded.placement().getVersions());
+        versions = ClusterVersions.mergeStates(versions, decoded.placement().getVersions());
         Map<String, String> previousSettings = plan.placement().getRecord().getSettingsMap();
         plan = decoded;
         storedPlan = bytes;
@@ -244,6 +266,7 @@ public final class MembershipClient {
         NodeReport report = reportSupplier.get();
         long responseAgeNanos = loop.getNanos() - controllerResponseNanos;
         silence.describeOutage(heartbeat, loop.getNanos());
+        VersionRequest requested = versionRequest;
         HeartbeatRequest request = heartbeat
                 .setMember(self.toBuilder()
                         .setDraining(drainRequested || (stopRequested && self.getRole() != Role.REPLICA))
@@ -251,6 +274,8 @@ public final class MembershipClient {
                 .setReport(report.toBuilder()
                         .setReady(report.getReady() && !stopRequested)
                         .putAllSettings(ownSettings)
+                        .setVersions(versions)
+                        .setRequestedVersion(requested.endNanos() - loop.getNanos() > 0 ? requested.version() : 0)
                         .addAllRemovedMembers(removedMembers))
                 .clearProbeReports()
                 .addAllProbeReports(prober.listReports())
@@ -280,6 +305,8 @@ public final class MembershipClient {
             return;
         }
         foreignCoordinators.removeCoordinator(address);
+        // This precedes the decoding of the plan, whose format may be too new.
+        ClusterVersions.checkSupport(self.getRelease(), ClusterVersions.mergeStates(versions, response.getVersions()));
         long roundTripNanos = Math.max(0, loop.getNanos() - sentNanos - response.getHeldNanos());
         if (response.getClusterBusy()) {
             prober.recordBusyCluster();

@@ -7,6 +7,7 @@ import dev.tuvalu.controller.proto.NodeMemory;
 import dev.tuvalu.controller.proto.StoredAssignment;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.proto.VersionState;
 import java.util.List;
 
 /** A placement, and the state that only the planner needs. Members and the lists of replicas are ordered by name. */
@@ -56,6 +57,10 @@ public record Plan(Placement placement, List<StoredAssignment> assignments, List
 
     public Plan withStartTime(long unixMillis) {
         return new Plan(placement.toBuilder().setStartUnixMillis(unixMillis).build(), assignments, nodeMemories);
+    }
+
+    public Plan withClusterVersions(VersionState versions) {
+        return new Plan(placement.toBuilder().setVersions(versions).build(), assignments, nodeMemories);
     }
 
     public Plan withVersion(long version) {

@@ -8,6 +8,7 @@ import dev.tuvalu.controller.proto.StoredPlan;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.core.storage.StoredPlacement;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
@@ -15,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /** Converts a plan to the bytes that are stored and sent. The format is specified in {@code controller.proto}. */
@@ -51,13 +51,7 @@ public final class PlanCodec {
     }
 
     public static Plan decodePlan(ByteString bytes) {
-        StoredPlan stored;
-        try (var input = new GZIPInputStream(bytes.newInput())) {
-            stored = StoredPlan.parseFrom(input.readAllBytes());
-        } catch (IOException error) {
-            throw new TuvaluException(
-                    ErrorCode.INTERNAL, "Corrupt placement: sizeBytes=%d".formatted(bytes.size()), error);
-        }
+        StoredPlan stored = StoredPlacement.parsePlan(StoredPlan.parser(), bytes);
         Placement.Builder placement = stored.getPlacement().toBuilder();
         if (placement.getFormatVersion() < MIN_FORMAT_VERSION || placement.getFormatVersion() > FORMAT_VERSION) {
             throw new TuvaluException(

@@ -48,6 +48,11 @@ public final class ClusterView {
         return placement.getVersion() / VERSIONS_PER_GENERATION;
     }
 
+    /** Returns the cluster version whose formats this node must write; see {@link ClusterVersions}. */
+    public int getClusterVersion() {
+        return Math.max(ClusterVersions.MIN_VERSION, placement.getVersions().getActive());
+    }
+
     public @Nullable Member findMember(String name) {
         return members.get(name);
     }

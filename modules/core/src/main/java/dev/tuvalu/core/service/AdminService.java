@@ -1,5 +1,7 @@
 package dev.tuvalu.core.service;
 
+import dev.tuvalu.api.v1.CheckStopRequest;
+import dev.tuvalu.api.v1.CheckStopResponse;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
@@ -10,6 +12,7 @@ import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.api.v1.UpgradeStatus;
 import dev.tuvalu.core.proto.Overview;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,4 +43,12 @@ public interface AdminService {
 
     /** Makes the cluster forget a missing node, and returns whether it has. The caller repeats the call until then. */
     boolean removeNode(String name);
+
+    /** Returns why the named nodes cannot stop together now, after a recent call to each member. */
+    CompletableFuture<CheckStopResponse> checkStop(CheckStopRequest request);
+
+    UpgradeStatus getUpgradeStatus();
+
+    /** Requests {@code version}, unless a member does not support it. The caller repeats the call until it is active. */
+    UpgradeStatus finalizeUpgrade(int version);
 }

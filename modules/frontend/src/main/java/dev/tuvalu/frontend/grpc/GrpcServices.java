@@ -77,6 +77,9 @@ public final class GrpcServices {
                         .addMethod(bindMethod(AdminGrpc.getDrainMethod(), operations.drain))
                         .addMethod(bindMethod(AdminGrpc.getGetHealthMethod(), operations.health))
                         .addMethod(bindMethod(AdminGrpc.getRemoveNodeMethod(), operations.remove))
+                        .addMethod(bindMethod(AdminGrpc.getCheckStopMethod(), operations.stopCheck))
+                        .addMethod(bindMethod(AdminGrpc.getGetUpgradeStatusMethod(), operations.upgradeStatus))
+                        .addMethod(bindMethod(AdminGrpc.getFinalizeUpgradeMethod(), operations.finalization))
                         .build(),
                 health.getHealthService().bindService(),
                 protectReflection(ProtoReflectionServiceV1.newInstance()),

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps HTTP paths to their handlers. The status page is the class path directory status-page. Thread-safe. */
 public final class HttpRoutes {
-    private static final String PROMETHEUS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+    static final String PROMETHEUS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
     /** The page holds the API token, so it may neither load from nor send to another origin, nor be framed. */
     private static final String CONTENT_SECURITY_POLICY =
             "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";

@@ -9,6 +9,8 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.BarrierRequest;
+import dev.tuvalu.api.v1.CheckStopRequest;
+import dev.tuvalu.api.v1.CheckStopResponse;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.DeletionRecord;
@@ -18,6 +20,7 @@ import dev.tuvalu.api.v1.DrainRequest;
 import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.FinalizeUpgradeRequest;
 import dev.tuvalu.api.v1.HealthRequest;
 import dev.tuvalu.api.v1.ListDeletionsRequest;
 import dev.tuvalu.api.v1.ListSourcesRequest;
@@ -40,6 +43,8 @@ import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.TopologyRequest;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.api.v1.UpgradeStatus;
+import dev.tuvalu.api.v1.UpgradeStatusRequest;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.security.TokenScope;
 import dev.tuvalu.core.service.AdminService;
@@ -74,6 +79,9 @@ public final class Operations {
     public final Operation<DrainRequest, DrainResponse> drain;
     public final Operation<HealthRequest, ClusterHealth> health;
     public final Operation<RemoveNodeRequest, RemoveNodeResponse> remove;
+    public final Operation<CheckStopRequest, CheckStopResponse> stopCheck;
+    public final Operation<UpgradeStatusRequest, UpgradeStatus> upgradeStatus;
+    public final Operation<FinalizeUpgradeRequest, UpgradeStatus> finalization;
 
     /** Covers the status or the topology of a large cluster. */
     private static final int ADMIN_RESPONSE_BYTES = 64 << 10;
@@ -215,6 +223,13 @@ public final class Operations {
                 request -> completedFuture(RemoveNodeResponse.newBuilder()
                         .setRemoved(admin.removeNode(request.getName()))
                         .build()));
+        stopCheck = createAdminOperation("check_stop", TokenScope.READ, admin::checkStop);
+        upgradeStatus =
+                createAdminOperation("upgrade_status", TokenScope.READ, _ -> completedFuture(admin.getUpgradeStatus()));
+        finalization = createAdminOperation(
+                "finalize_upgrade",
+                TokenScope.ADMIN,
+                request -> completedFuture(admin.finalizeUpgrade(request.getClusterVersion())));
         digest = createAdminOperation("digest", TokenScope.ADMIN, (request, reservation) -> {
             validator.validateDigest(request);
             return reservation.failOnAbandonment(admin.getDigest(request));

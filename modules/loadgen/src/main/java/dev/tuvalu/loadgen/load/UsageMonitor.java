@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads every node's metrics, and the generator's own CPU time, at the start and at the end of the timed interval. */
 public final class UsageMonitor {
@@ -38,7 +39,9 @@ public final class UsageMonitor {
     /** Omits a node that fails either scrape, or whose counters were reset by a restart. */
     public static CompletableFuture<List<NodeUsage>> measureUsage(
             ClusterConnection connection, TimedInterval interval) {
-        List<CompletableFuture<Optional<NodeUsage>>> results = connection.getTopology().getNodesList().stream()
+        Topology topology = connection.getTopology();
+        List<CompletableFuture<Optional<NodeUsage>>> results = Stream.concat(
+                        topology.getNodesList().stream(), topology.getStatefulNodesList().stream())
                 .filter(node -> !node.getUrl().isEmpty())
                 // The first scrape loads classes on both sides, so a discarded one precedes the timed interval.
                 .map(node -> scrapeMetrics(connection, node, System.nanoTime())

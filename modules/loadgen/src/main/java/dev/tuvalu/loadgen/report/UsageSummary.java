@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The servers' own account of the timed interval. Nodes that have no public listener or that restarted are absent. */
+/** The servers' own account of the timed interval. Nodes that restarted are absent, and the bytes omit BookKeeper's and ZooKeeper's. */
 public record UsageSummary(Map<String, Role> roles, Map<String, Double> stageMeanMs, List<NodeUsage> nodes) {
     /** Sums over the nodes of one role, averaged over the timed interval. */
     public record Role(int nodeCount, double busyCores, double sentMbPerSecond, double receivedMbPerSecond) {}

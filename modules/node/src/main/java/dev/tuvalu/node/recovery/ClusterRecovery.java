@@ -11,6 +11,7 @@ import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.log.proto.LogLedger;
 import dev.tuvalu.node.RecoveryPeers;
 import dev.tuvalu.storage.StorageClient;
+import dev.tuvalu.storage.bookkeeper.StorageVersions;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,6 +71,7 @@ public final class ClusterRecovery {
             }
             NodeContext node = peers.joinCluster();
             try (StorageClient client = StorageClient.connect(config)) {
+                client.checkClusterVersion();
                 return recoverStorage(
                         new RecoveryContext(node, client.getStorage(), client.createSalvage()), peers, lacksQuorum);
             }
@@ -194,6 +196,7 @@ public final class ClusterRecovery {
         if (isRolledBack) {
             supersedePlacement(context);
             createAdmission(context).admitNodes(storageStarter, this::describeRollbacks, START_TIMEOUT);
+            new StorageVersions(context.storage().metadata()).checkPlacementAndDisks();
         }
         fenceWriters(context, logs);
         // Only a surviving storage disk reveals a rollback, and one ensemble can include every disk.

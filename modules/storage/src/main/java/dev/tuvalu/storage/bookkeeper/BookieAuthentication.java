@@ -57,7 +57,10 @@ public final class BookieAuthentication {
     public static final String INSTANCE_ID_PROPERTY = "tuvaluInstanceId";
     static final String ALLOWS_OPEN_BOOKIES_PROPERTY = "tuvaluAllowsOpenBookies";
 
-    /** A bookie closes the connection of a client with another name, so this is also the version of its guarantees. */
+    /**
+     * A bookie closes the connection of a client with another name, which keeps out the releases from before rolling upgrades.
+     * BookKeeper permits one name per process, so it stays constant from here on, and the cluster version governs bookies too.
+     */
     static final String PLUGIN_NAME = "tuvalu-hmac-v2";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BookieAuthentication.class);

@@ -3,6 +3,7 @@ package dev.tuvalu.storage.bookkeeper;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
+import dev.tuvalu.core.proto.VersionState;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.disk.DiskCounter;
@@ -11,6 +12,7 @@ import dev.tuvalu.storage.disk.DiskState;
 import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.JournalRepair;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
+import dev.tuvalu.storage.disk.VersionFile;
 import dev.tuvalu.storage.proto.StorageStop;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -35,6 +37,7 @@ import org.slf4j.LoggerFactory;
  * bookie/disk-record       see {@link DiskRecord}
  * bookie/clean-stop        see {@link StorageStop}
  * bookie/claimed-stops     see {@code StopWitness}
+ * bookie/cluster-version   see {@link VersionFile}
  * bookie/new-disk          empty; exists from a start on an empty disk until the node is a member
  * bookie/rocksdb.ini       written at every start
  * bookie/journal, ledgers  BookKeeper's files
@@ -64,12 +67,14 @@ public final class BookieDisk {
     private final MetadataStore metadata;
     private final Path directory;
     private Optional<StorageStop> cleanStop = Optional.empty();
+    private VersionFile versionFile;
 
-    public BookieDisk(ServerSettings settings, BookieRegistry registry, MetadataStore metadata) {
+    public BookieDisk(ServerSettings settings, BookieRegistry registry, MetadataStore metadata) throws IOException {
         this.settings = settings;
         this.registry = registry;
         this.metadata = metadata;
         this.directory = getBookieDirectory(settings);
+        this.versionFile = VersionFile.open(directory);
     }
 
     static Path getJournalDirectory(ServerSettings settings) {
@@ -89,9 +94,12 @@ public final class BookieDisk {
 
     /** Makes the disk safe to serve, completes {@code configuration}, and returns its counter. */
     public DiskCounter prepareDisk(ServerConfiguration configuration) throws Exception {
+        // A node that the cluster refuses must change neither its disk nor the metadata.
+        VersionState versions = new StorageVersions(metadata).checkPlacement();
         Optional<DiskRecord> stored = readRecord();
         Optional<DiskRecord> adopted = stored.isPresent() ? adoptDisk(stored.get()) : stored;
         DiskRecord record = adopted.isPresent() ? adopted.get() : createEmptyDisk();
+        versionFile.recordFinalizedVersion(versions.getFinalized());
         configuration.setBookieId(record.node());
         configuration.setProperty(BookieAuthentication.INSTANCE_ID_PROPERTY, record.cluster());
         writeCookies(configuration, record.cluster());
@@ -110,9 +118,18 @@ public final class BookieDisk {
         return cleanStop;
     }
 
+    /** Requires {@link #prepareDisk}. */
+    public VersionFile getVersionFile() {
+        return versionFile;
+    }
+
     /** Adds the prepared disk's node to {@code membership}, also if the process that found the disk empty has ended before that. */
     public void joinMembership(StorageMembership membership, String bookieId) throws Exception {
-        membership.addMember(bookieId, settings, /* isDiskNew= */ Files.exists(getNewDiskMarker()));
+        membership.addMember(
+                bookieId,
+                settings,
+                /* isDiskNew= */ Files.exists(getNewDiskMarker()),
+                versionFile.getFinalizedVersion());
         if (Files.deleteIfExists(getNewDiskMarker())) {
             DurableFiles.syncPath(directory);
         }
@@ -187,6 +204,8 @@ public final class BookieDisk {
                     .noneMatch(member -> member.getBookieId().equals(record.node()))) {
                 joinMembership(membership, record.node());
             }
+            // This raises the cluster version again, and keeps an older release from repairing the newer data.
+            membership.reportFinalizedVersion(record.node(), versionFile.getFinalizedVersion());
             rollbacks.reportRollback(
                     record.node(), DiskCounter.INTERVAL.multipliedBy(record.counter() - recordedCounter));
             throw new IOException(("The coordinators' data is older than %s: their counter is %d, expected at least %d."
@@ -215,6 +234,7 @@ public final class BookieDisk {
         DiskRecord record = DiskRecord.createInitial(
                 MachineAwarePlacement.generateBookieId(settings.machine()), registry.createClusterIfAbsent());
         DurableFiles.createDirectories(directory);
+        versionFile = VersionFile.open(directory);
         DurableFiles.replaceFile(getNewDiskMarker(), temporary -> Files.writeString(temporary, ""));
         record.write(directory);
         return record;

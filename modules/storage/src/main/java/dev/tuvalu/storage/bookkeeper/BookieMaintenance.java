@@ -67,6 +67,16 @@ public final class BookieMaintenance {
         sinceRegistration = Stopwatch.createStarted();
     }
 
+    /** Returns why another storage node may not stop yet because of this one, or the empty string. Thread-safe. */
+    public String getUnreadyReason() {
+        if (bookie.isReadOnly()) {
+            return "This storage node is read-only, because of a full disk or a drain";
+        }
+        return audit.hasAllCopies()
+                ? ""
+                : "This storage node has yet to check its copies, or to fetch the entries that it lacks";
+    }
+
     /** Must be called every {@link #POLL_INTERVAL}. */
     public void runMaintenance() throws Exception {
         bookKeeper.reloadZones(membership);

@@ -55,6 +55,7 @@ final class ReplicationAudit {
     private final AtomicLong generation = new AtomicLong();
     private long inspectedGeneration;
     private volatile boolean isFullyReplicated;
+    private volatile boolean hasAllCopies;
 
     ReplicationAudit(
             BookKeeperConnection bookKeeper,
@@ -80,10 +81,16 @@ final class ReplicationAudit {
         return isFullyReplicated;
     }
 
+    /** Returns whether the latest report has no ledger of which this bookie itself lacks entries. Thread-safe. */
+    boolean hasAllCopies() {
+        return hasAllCopies;
+    }
+
     /** Withdraws the report of a bookie that may have missed entries, until an audit that begins later has ended. */
     synchronized void invalidateReport() throws Exception {
         generation.incrementAndGet();
         isFullyReplicated = false;
+        hasAllCopies = false;
         membership.clearReport(bookieId.getId());
     }
 
@@ -174,6 +181,7 @@ final class ReplicationAudit {
                 Lists.transform(findings.incomplete(), LedgerMetadata::getLedgerId),
                 exposedZones);
         isFullyReplicated = ledgerIds.isEmpty();
+        hasAllCopies = findings.incomplete().stream().noneMatch(metadata -> ledgerIds.contains(metadata.getLedgerId()));
     }
 
     /** Returns the IDs of the ledgers that are not orphans. */

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Ordering;
 import com.google.common.net.HostAndPort;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
 import dev.tuvalu.core.storage.StoredMessages;
@@ -83,12 +84,16 @@ public record StorageMembership(MetadataStore metadata) {
      *
      * @param isDiskNew whether the node started empty; otherwise a replaced member may only have changed its address
      */
-    public void addMember(String bookieId, ServerSettings settings, boolean isDiskNew) throws Exception {
+    public void addMember(String bookieId, ServerSettings settings, boolean isDiskNew, int finalizedVersion)
+            throws Exception {
         var added = StorageMember.newBuilder()
                 .setName(settings.name())
                 .setAddress(settings.address().toString())
                 .setBookieId(bookieId)
                 .setZone(settings.zone())
+                .setRelease(ClusterVersions.OWN_RELEASE)
+                .setMonitoringUrl(settings.monitoringUrl())
+                .setFinalizedVersion(finalizedVersion)
                 .setMinFreeBytes(settings.minFreeBytes())
                 .build();
         updateMembers(stored -> {
@@ -128,6 +133,10 @@ public record StorageMembership(MetadataStore metadata) {
                         .addAllExposedZones(exposedZones)
                         .clearIncompleteLedgerIds()
                         .addAllIncompleteLedgerIds(Ordering.natural().leastOf(incompleteLedgerIds, MAX_REPORTED_IDS)));
+    }
+
+    void reportFinalizedVersion(String bookieId, int version) throws Exception {
+        updateMember(bookieId, member -> member.setFinalizedVersion(version));
     }
 
     void markDraining(String bookieId) throws Exception {

@@ -246,6 +246,9 @@ public final class StorageMonitor implements AutoCloseable {
                 node.setName(member.getName())
                         .setAddress(member.getAddress())
                         .setZone(member.getZone())
+                        .setRelease(member.getRelease())
+                        .setMonitoringUrl(member.getMonitoringUrl())
+                        .setFinalizedVersion(member.getFinalizedVersion())
                         .setMinFreeBytes(member.getMinFreeBytes());
             }
             if (registered.contains(bookie)) {

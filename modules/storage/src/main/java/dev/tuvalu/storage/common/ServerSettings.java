@@ -3,6 +3,7 @@ package dev.tuvalu.storage.common;
 import com.google.common.net.HostAndPort;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigException;
+import dev.tuvalu.core.cluster.MonitoringAddress;
 import dev.tuvalu.core.cluster.Zones;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +13,7 @@ public record ServerSettings(
         String name,
         HostAndPort address,
         boolean listensOnAllAddresses,
+        String monitoringUrl,
         String machine,
         String zone,
         Path dataDirectory,
@@ -36,6 +38,7 @@ public record ServerSettings(
                 config.getString("node.name"),
                 HostAndPort.fromParts(host, config.getInt("node.port")),
                 config.getBoolean("node.listen_on_all_addresses"),
+                MonitoringAddress.fromConfig(config).url(),
                 machine.isEmpty() ? host : machine,
                 Zones.readZone(config),
                 Path.of(dataDirectory).toAbsolutePath(),

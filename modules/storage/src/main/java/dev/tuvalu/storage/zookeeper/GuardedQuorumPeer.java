@@ -2,6 +2,11 @@ package dev.tuvalu.storage.zookeeper;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.Message;
+import dev.tuvalu.core.cluster.ClusterVersions;
+import dev.tuvalu.core.proto.VersionState;
+import dev.tuvalu.core.runtime.FatalErrors;
+import dev.tuvalu.core.runtime.UnsupportedVersionException;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.common.PrivateFields;
 import dev.tuvalu.storage.disk.DiskCounter;
@@ -63,6 +68,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
     private volatile boolean resigning;
     private volatile long minEpoch;
+    private volatile int finalizedVersion;
     private volatile long clusterCreationMillis = VotingGuard.UNKNOWN_CLUSTER;
 
     /** ZooKeeper's getter loads the database if it is cleared, which would corrupt a snapshot that is being received. */
@@ -161,6 +167,10 @@ final class GuardedQuorumPeer extends QuorumPeer {
             server.shutdown();
         }
         return currentEpoch;
+    }
+
+    void setFinalizedVersion(int finalizedVersion) {
+        this.finalizedVersion = finalizedVersion;
     }
 
     long getMinEpoch() {
@@ -294,7 +304,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
                     runs.getOwnRunId(),
                     getRecordedCounter(recipientId),
                     known.getLatestId(),
-                    known.getPreviousId());
+                    known.getPreviousId(),
+                    finalizedVersion);
             super.toSend(recipientId, trailer.appendTo(message));
         }
 
@@ -306,10 +317,26 @@ final class GuardedQuorumPeer extends QuorumPeer {
                 return null;
             }
             ByteBuffer content = PrivateFields.readField(message, "buffer", ByteBuffer.class);
+            checkPeerVersion(content);
             boolean isAccepted = ElectionTrailer.decodeTrailer(content)
                     .map(this::recordTrailer)
                     .orElse(false);
             return isAccepted && content.capacity() > ElectionTrailer.SIZE_BYTES ? message : null;
+        }
+
+        /** Keeps an older release on an empty or old disk out of the quorum. A server that has joined learns the version from the placement. */
+        private void checkPeerVersion(ByteBuffer message) {
+            try {
+                if (!guard.hasServed()) {
+                    ClusterVersions.checkSupport(
+                            ClusterVersions.OWN_RELEASE,
+                            VersionState.newBuilder()
+                                    .setFinalized(ElectionTrailer.decodeFinalizedVersion(message))
+                                    .build());
+                }
+            } catch (UnsupportedVersionException e) {
+                FatalErrors.haltProcess(e);
+            }
         }
 
         /** Returns whether the election may see the message. Another cluster's leader would replace this server's data. */

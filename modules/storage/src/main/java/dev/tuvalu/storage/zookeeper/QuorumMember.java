@@ -14,6 +14,7 @@ import dev.tuvalu.storage.disk.DiskStalls;
 import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
 import dev.tuvalu.storage.disk.ProcessRestart;
+import dev.tuvalu.storage.disk.VersionFile;
 import dev.tuvalu.storage.proto.CoordinatorStop;
 import dev.tuvalu.storage.proto.QuorumWait;
 import dev.tuvalu.storage.proto.StopClaim;
@@ -71,6 +72,7 @@ public final class QuorumMember {
     private final QuorumPeerConfig configuration;
     private final VotingGuard guard;
     private final RunRegistry runs;
+    private final VersionFile versionFile;
     private final GuardedQuorumPeer peer;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final DiskStalls diskStalls = new DiskStalls();
@@ -100,6 +102,7 @@ public final class QuorumMember {
         directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
         directory = settings.dataDirectory().resolve("zookeeper");
         DurableFiles.createDirectories(directory);
+        versionFile = VersionFile.open(directory);
         String node = GuardedQuorumPeer.getNodeName(serverId);
         files = new CoordinatorFiles(directory);
         Optional<DiskRecord> stored = files.repairTransactionLog();
@@ -125,6 +128,7 @@ public final class QuorumMember {
         remoteBookieIds = stop.map(CleanStopProof::listStorageWitnesses).orElse(List.of());
         runs = new RunRegistry(directory);
         peer = new GuardedQuorumPeer(guard, runs, storage.metadataRoot(), this::handleSynchronization);
+        peer.setFinalizedVersion(versionFile.getFinalizedVersion());
     }
 
     public static QuorumMember start(StorageSettings storage, ServerSettings settings, StorageNodeReader storageNodes)
@@ -173,6 +177,11 @@ public final class QuorumMember {
         if (confirmation.getRunId() == runs.getOwnRunId()) {
             guard.recordConfirmation(confirmation.getBookieId());
         }
+    }
+
+    public void recordFinalizedVersion(int version) throws IOException {
+        peer.setFinalizedVersion(Math.max(version, versionFile.getFinalizedVersion()));
+        versionFile.recordFinalizedVersion(version);
     }
 
     public void resignLeadership() {

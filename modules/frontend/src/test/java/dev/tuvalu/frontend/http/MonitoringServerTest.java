@@ -1,0 +1,84 @@
+package dev.tuvalu.frontend.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.core.security.SecretFiles;
+import dev.tuvalu.core.security.SecuritySettings;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MonitoringServerTest {
+    private static final String TOKEN = "a-token-of-sufficient-length";
+
+    private final AtomicReference<String> unreadyReason = new AtomicReference<>("The node is starting");
+    private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void nodeIsLiveBeforeItIsReady() throws Exception {
+        try (MonitoringServer server = startServer("127.0.0.1")) {
+            assertThat(sendRequest(server, "/healthz", "").statusCode()).isEqualTo(200);
+            HttpResponse<String> unready = sendRequest(server, "/readyz", "");
+            assertThat(unready.statusCode()).isEqualTo(503);
+            assertThat(unready.body()).contains("UNAVAILABLE", "The node is starting");
+
+            unreadyReason.set("");
+
+            assertThat(sendRequest(server, "/readyz", "").statusCode()).isEqualTo(200);
+            assertThat(sendRequest(server, "/v1/status", "").statusCode()).isEqualTo(404);
+        }
+    }
+
+    @Test
+    void loopbackListenerServesMetricsWithoutAToken() throws Exception {
+        metrics.counter("calls").increment();
+        try (MonitoringServer server = startServer("127.0.0.1")) {
+            assertThat(sendRequest(server, "/metrics", "").body()).contains("calls_total 1");
+        }
+    }
+
+    @Test
+    void otherListenerServesMetricsOnlyWithATokenOfItsFile() throws Exception {
+        try (MonitoringServer server = startServer("0.0.0.0")) {
+            assertThat(sendRequest(server, "/metrics", TOKEN).body()).contains("no valid security.api_token_file");
+
+            SecretFiles.writePrivateFile(directory.resolve("api-token"), TOKEN);
+
+            assertThat(sendRequest(server, "/metrics", "").statusCode()).isEqualTo(401);
+            assertThat(sendRequest(server, "/metrics", "another-token").statusCode())
+                    .isEqualTo(401);
+            assertThat(sendRequest(server, "/metrics", TOKEN).statusCode()).isEqualTo(200);
+        }
+    }
+
+    private MonitoringServer startServer(String host) throws IOException {
+        var security =
+                new SecuritySettings(Optional.empty(), Optional.of(directory.resolve("api-token")), Optional.empty());
+        return MonitoringServer.start(new InetSocketAddress(host, 0), security, metrics, unreadyReason::get);
+    }
+
+    private static HttpResponse<String> sendRequest(MonitoringServer server, String path, String token)
+            throws Exception {
+        var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getPort() + path));
+        if (!token.isEmpty()) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(request.build(), BodyHandlers.ofString());
+        }
+    }
+}

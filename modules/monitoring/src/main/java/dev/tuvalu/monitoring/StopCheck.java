@@ -1,0 +1,176 @@
+package dev.tuvalu.monitoring;
+
+import static dev.tuvalu.core.data.NameLists.joinNames;
+
+import com.google.common.collect.Lists;
+import dev.tuvalu.api.v1.CheckStopRequest;
+import dev.tuvalu.api.v1.ClusterHealth;
+import dev.tuvalu.api.v1.StorageStatus;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.data.EnumNames;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.core.storage.LedgerStore;
+import dev.tuvalu.core.storage.StorageFindings;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Decides whether some nodes can stop together without an outage or a risk to data. A pure function. */
+public final class StopCheck {
+    private final ClusterView view;
+    private final ClusterHealth health;
+
+    /** The named nodes that are running. */
+    private final Set<String> stoppingNames = new TreeSet<>();
+
+    /** The nodes that cannot take over: those that are named, stopped, unreachable or leaving. */
+    private final Set<String> absentNames = new TreeSet<>();
+
+    private final Set<Role> stoppingRoles = EnumSet.noneOf(Role.class);
+    private final Survivors survivors;
+    private final List<String> risks = new ArrayList<>();
+
+    private StopCheck(ClusterView view, ClusterHealth health, CheckStopRequest request) {
+        this.view = view;
+        this.health = health;
+        Set<String> unreadyNames = new HashSet<>();
+        for (ClusterHealth.Node node : health.getNodesList()) {
+            NodeState state = EnumNames.parseName(NodeState.class, node.getState());
+            boolean isStopped =
+                    state == NodeState.MISSING || request.getStoppedNamesList().contains(node.getName());
+            boolean isNamed = request.getNamesList().contains(node.getName());
+            if (isNamed && !isStopped) {
+                stoppingNames.add(node.getName());
+                stoppingRoles.add(EnumNames.parseName(Role.class, node.getRole()));
+            }
+            if (isNamed || isStopped || state == NodeState.UNREACHABLE) {
+                absentNames.add(node.getName());
+            } else if (state == NodeState.NOT_READY) {
+                unreadyNames.add(node.getName());
+            }
+        }
+        survivors = new Survivors(
+                view, member -> absentNames.contains(member.getName()) || unreadyNames.contains(member.getName()));
+    }
+
+    /** Returns one sentence per risk, or none. {@code health} must list the nodes. */
+    public static List<String> listRisks(ClusterView view, ClusterHealth health, CheckStopRequest request) {
+        List<String> controllerErrors = listMessages(health, HealthCause.NO_CONTROLLER);
+        if (!controllerErrors.isEmpty()) {
+            return controllerErrors;
+        }
+        var check = new StopCheck(view, health, request);
+        check.checkNames(request);
+        check.checkFailover();
+        check.checkLedgers();
+        check.checkTraining();
+        check.checkScoring();
+        return check.risks;
+    }
+
+    private void checkNames(CheckStopRequest request) {
+        List<String> unknownNames = new ArrayList<>(request.getNamesList());
+        unknownNames.removeAll(Lists.transform(health.getNodesList(), ClusterHealth.Node::getName));
+        unknownNames.removeAll(request.getStoppedNamesList());
+        if (!unknownNames.isEmpty()) {
+            risks.add("The cluster has no node named " + joinNames(unknownNames));
+        }
+    }
+
+    /** Moving a log needs the coordinators' quorum and a new ledger. */
+    private void checkFailover() {
+        if (stoppingRoles.stream().allMatch(role -> role == Role.REPLICA)) {
+            return;
+        }
+        Optional<String> minority = survivors.describeMinority(
+                survivors.streamMembers(Role.COORDINATOR).count());
+        minority.ifPresent(risks::add);
+        if (minority.isEmpty()
+                && new Survivors(view, member -> absentNames.contains(member.getName()))
+                        .losesHalfOfVoters(view.getPlacement().getMembersList())) {
+            risks.add("At least half of the coordinators, ingest nodes and trainers would be down, so no other would be"
+                    + " replaced for controller.startup_grace");
+        }
+        if (!Collections.disjoint(stoppingRoles, Set.of(Role.STORAGE, Role.INGEST, Role.TRAINER))) {
+            new StorageFindings(view.getPlacement().getRecord().getStorage())
+                    .describeShortageWithout(node -> absentNames.contains(node.getName()))
+                    .ifPresent(shortage -> risks.add("No ledger could be created: " + shortage));
+        }
+    }
+
+    /** Every entry must keep two running copies, so the absent storage nodes must be ones that share no ledger. */
+    private void checkLedgers() {
+        if (!stoppingRoles.contains(Role.STORAGE)) {
+            return;
+        }
+        listMessages(health, HealthCause.LEDGERS_UNDER_REPLICATED).forEach(risks::add);
+        List<StorageStatus.Node> nodes =
+                view.getPlacement().getRecord().getStorage().getNodesList();
+        List<StorageStatus.Node> absentNodes = nodes.stream()
+                .filter(node -> absentNames.contains(node.getName()))
+                .toList();
+        boolean spansZones = nodes.stream().noneMatch(node -> node.getZone().isEmpty())
+                && nodes.stream()
+                                .filter(node -> node.getState().equals("writable"))
+                                .map(StorageStatus.Node::getZone)
+                                .distinct()
+                                .count()
+                        >= LedgerStore.COPY_COUNT;
+        if (absentNodes.stream()
+                        .map(node -> spansZones ? node.getZone() : node.getMachine())
+                        .distinct()
+                        .count()
+                > 1) {
+            risks.add(
+                    "Some entries would have only one running copy, or none, without %s. Stop the storage nodes of one %s at a time"
+                            .formatted(
+                                    joinNames(Lists.transform(absentNodes, StorageStatus.Node::getName)),
+                                    spansZones ? "zone" : "machine"));
+        }
+    }
+
+    private void checkTraining() {
+        if (stoppingRoles.contains(Role.INGEST)
+                && survivors.streamMembers(Role.INGEST).findAny().isEmpty()) {
+            risks.add("No other ingest node is ready");
+        }
+        if (stoppingRoles.contains(Role.TRAINER)) {
+            checkCopies(survivors.streamMembers(Role.TRAINER), "No other ready trainer has loaded shard ");
+        }
+    }
+
+    private void checkScoring() {
+        if (!stoppingRoles.contains(Role.REPLICA)) {
+            return;
+        }
+        checkCopies(
+                survivors.streamMembers(Role.REPLICA).filter(replica -> !replica.getScorer()),
+                "No other ready replica has all rows of shard ");
+        if (stoppingNames.stream().anyMatch(view::isScorer)
+                && survivors.streamMembers(Role.REPLICA).noneMatch(Member::getScorer)) {
+            risks.add("No other scorer is ready");
+        }
+    }
+
+    private void checkCopies(Stream<Member> members, String prefix) {
+        List<Integer> shards = survivors.listShardsWithout(members, ShardAssignment::getLoadedList);
+        if (!shards.isEmpty()) {
+            risks.add(prefix + joinNames(shards));
+        }
+    }
+
+    private static List<String> listMessages(ClusterHealth health, HealthCause cause) {
+        return health.getReasonsList().stream()
+                .filter(cause::matches)
+                .map(ClusterHealth.Reason::getMessage)
+                .toList();
+    }
+}

@@ -1,0 +1,150 @@
+package dev.tuvalu.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
+
+import com.google.common.base.Splitter;
+import dev.tuvalu.api.v1.CheckStopRequest;
+import dev.tuvalu.api.v1.StorageStatus;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.data.EnumNames;
+import dev.tuvalu.core.proto.Member;
+import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.proto.Problem;
+import dev.tuvalu.core.proto.Role;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three zones, each with two storage nodes and one node of each other role. Trainers 0 and 1 have the only shard. */
+class StopCheckTest {
+    private final Placement.Builder placement = createPlacement();
+    private final List<String> stoppedNames = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "coordinator-0",
+                "storage-0",
+                "trainer-0",
+                "trainer-0 trainer-2",
+                "replica-0 replica-1",
+                "coordinator-0 storage-0 storage-3 ingest-0 trainer-0 replica-0"
+            })
+    void permitsNodesThatOthersReplace(String names) {
+        assertThat(listRisks(names)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "coordinator-0 coordinator-1, 1 of 3 coordinators would remain",
+        "storage-0 storage-1, 'without storage-0, storage-1'",
+        "ingest-0 ingest-1 ingest-2, No other ingest node is ready",
+        "trainer-0 trainer-1, No other ready trainer has loaded shard 0",
+        "replica-0 replica-1 replica-2, No other ready replica has all rows of shard 0",
+        "coordinator-0 ingest-0 ingest-1 trainer-0 trainer-2, controller.startup_grace",
+        "replica-9, no node named replica-9"
+    })
+    void refusesNodesThatAreNeededTogether(String names, String expectedRisk) {
+        assertThat(listRisks(names)).singleElement(STRING).contains(expectedRisk);
+    }
+
+    @Test
+    void countsTheNodesThatAreAlreadyDown() {
+        Member missing = placement.getMembers(0);
+        placement.removeMembers(0).getRecordBuilder().addMissingMembers(missing);
+        placement.getRecordBuilder().getStorageBuilder().getNodesBuilder(0).setState("missing");
+        stoppedNames.add("trainer-0");
+
+        assertThat(listRisks("coordinator-0 storage-0 trainer-0")).isEmpty();
+        assertThat(listRisks("storage-3")).isEmpty();
+        assertThat(listRisks("coordinator-1")).singleElement(STRING).contains("no majority");
+        assertThat(listRisks("storage-1")).singleElement(STRING).contains("storage-0, storage-1");
+        assertThat(listRisks("trainer-1")).singleElement(STRING).contains("shard 0");
+    }
+
+    @Test
+    void withoutZonesPermitsTheStorageNodesOfOneMachineOnly() {
+        placement
+                .getRecordBuilder()
+                .getStorageBuilder()
+                .getNodesBuilderList()
+                .forEach(StorageStatus.Node.Builder::clearZone);
+        placement.getRecordBuilder().getStorageBuilder().getNodesBuilder(1).setMachine("storage-0");
+
+        assertThat(listRisks("storage-0 storage-1")).isEmpty();
+        assertThat(listRisks("storage-0 storage-3")).singleElement(STRING).contains("one machine at a time");
+    }
+
+    @Test
+    void refusesAStorageNodeWhileCopiesAreMissing() {
+        placement
+                .getRecordBuilder()
+                .addProblemsBuilder()
+                .setCause(Problem.Cause.LEDGERS_UNDER_REPLICATED)
+                .setDetail("2 ledgers");
+
+        assertThat(listRisks("storage-0")).containsExactly("2 ledgers");
+        assertThat(listRisks("trainer-0")).isEmpty();
+    }
+
+    @Test
+    void refusesAWriterWhoseSuccessorCouldCreateNoLedger() {
+        stoppedNames.addAll(List.of("storage-0", "storage-1", "storage-2", "storage-3"));
+
+        assertThat(listRisks("ingest-0")).singleElement(STRING).startsWith("No ledger could be created");
+        assertThat(listRisks("replica-0")).isEmpty();
+    }
+
+    @Test
+    void refusesEveryNodeWithoutACurrentPlacement() {
+        assertThat(listRisks("replica-0", "No acting controller")).containsExactly("No acting controller");
+    }
+
+    private List<String> listRisks(String names) {
+        return listRisks(names, "");
+    }
+
+    private List<String> listRisks(String names, String controllerError) {
+        var view = new ClusterView(placement.build());
+        var evaluator = new HealthEvaluator(view, controllerError, NodeState::fromMember);
+        return StopCheck.listRisks(
+                view,
+                evaluator.buildHealth().addAllNodes(evaluator.describeNodes()).build(),
+                CheckStopRequest.newBuilder()
+                        .addAllNames(Splitter.on(' ').split(names))
+                        .addAllStoppedNames(stoppedNames)
+                        .build());
+    }
+
+    private static Placement.Builder createPlacement() {
+        Placement.Builder placement = Placement.newBuilder();
+        for (Role role : List.of(Role.COORDINATOR, Role.INGEST, Role.TRAINER, Role.REPLICA)) {
+            for (int index = 0; index < 3; index++) {
+                placement
+                        .addMembersBuilder()
+                        .setName(EnumNames.formatName(role) + "-" + index)
+                        .setRole(role)
+                        .setZone("zone-" + index)
+                        .setReady(true);
+            }
+        }
+        for (int index = 0; index < 6; index++) {
+            placement
+                    .getRecordBuilder()
+                    .getStorageBuilder()
+                    .addNodesBuilder()
+                    .setName("storage-" + index)
+                    .setMachine("storage-" + index)
+                    .setZone("zone-" + index % 3)
+                    .setState("writable");
+        }
+        placement
+                .addShardsBuilder()
+                .addAllLoaded(List.of("trainer-0", "trainer-1", "replica-0", "replica-1", "replica-2"));
+        return placement;
+    }
+}
