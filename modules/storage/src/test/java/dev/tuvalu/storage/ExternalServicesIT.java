@@ -56,7 +56,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stock bookies, and a stock ZooKeeper server, in the test's process. Neither authenticates its clients. */
 class ExternalServicesIT {
@@ -121,9 +120,6 @@ class ExternalServicesIT {
 
     /** The client reads as it does from Tuvalu's own storage nodes, which a test cannot slow down in proportion to a read's size. */
     @Test
-    @ExpectedToFail(
-            value = "A batch read that exceeds the request timeout returns nothing",
-            withExceptions = AssertionError.class)
     void slowBatchReadReturnsItsFirstEntries() throws Exception {
         String zooKeeper = startZooKeeper();
         TestCluster cluster = createCluster("storage.zookeeper_servers = [\"" + zooKeeper + "\"]");

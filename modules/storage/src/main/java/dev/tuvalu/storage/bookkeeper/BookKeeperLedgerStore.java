@@ -181,7 +181,7 @@ public final class BookKeeperLedgerStore implements LedgerStore {
                         LedgerReader reader = new LedgerReader((LedgerHandle) handle, firstEntry, maxCount, maxBytes);
                         // Bookies before release 4.17 answer a batch read by closing the connection.
                         return usesBundledBookies && bookKeeper.supportsBatchReads()
-                                ? reader.readBatch()
+                                ? reader.readBatches()
                                 : reader.readSingly();
                     } catch (BKException e) {
                         readHandles.invalidate(ledgerId);

@@ -16,14 +16,19 @@ final class LedgerReader {
     private static final int MAX_BATCH_ENTRIES = 1024;
     private static final int MAX_CONCURRENT_REQUESTS = 32;
 
-    /** No later round starts after this time, because the operation's timeout would discard all received entries. */
+    /** No later round starts after this time, and none is expected to take longer, because a timeout discards its entries. */
     private static final Duration MAX_ROUNDS_DURATION = Duration.ofSeconds(1);
+
+    private static final int FIRST_BATCH_ENTRIES = 16;
+    private static final int FIRST_BATCH_BYTES = 128 << 10;
+    private static final int MAX_BATCH_GROWTH = 8;
 
     private final LedgerHandle handle;
     private final long firstEntry;
     private final int maxCount;
     private final int maxBytes;
     private final List<ByteString> result = new ArrayList<>();
+    private final long startNanos = System.nanoTime();
     private long receivedBytes;
 
     LedgerReader(LedgerHandle handle, long firstEntry, int maxCount, int maxBytes) {
@@ -33,24 +38,38 @@ final class LedgerReader {
         this.maxBytes = Math.clamp(maxBytes, 1, LedgerStore.MAX_ENTRY_BYTES);
     }
 
-    /** Reads with one request, which only version 2 of the bookie protocol supports. */
-    List<ByteString> readBatch() throws Exception {
-        collectEntries(await(handle.batchReadUnconfirmedAsync(firstEntry, maxCount, maxBytes)));
+    /** Reads with one request per round, which only version 2 of the bookie protocol supports. The rounds grow while they are fast. */
+    List<ByteString> readBatches() throws Exception {
+        while (needsRound()) {
+            long growth = Math.clamp(MAX_ROUNDS_DURATION.toNanos() / (getElapsedNanos() + 1), 1, MAX_BATCH_GROWTH);
+            long count = Math.min(maxCount - result.size(), Math.max(FIRST_BATCH_ENTRIES, growth * result.size()));
+            long sizeBytes = Math.min(maxBytes - receivedBytes, Math.max(FIRST_BATCH_BYTES, growth * receivedBytes));
+            collectEntries(await(handle.batchReadUnconfirmedAsync(firstEntry + result.size(), (int) count, sizeBytes)));
+        }
         return result;
     }
 
     /** Reads with one request per entry, in rounds whose size follows from the mean size of the entries so far. */
     List<ByteString> readSingly() throws Exception {
-        long endNanos = System.nanoTime() + MAX_ROUNDS_DURATION.toNanos();
-        while (result.size() < maxCount
-                && receivedBytes < maxBytes
-                && (result.isEmpty() || System.nanoTime() - endNanos < 0)) {
+        while (needsRound()) {
             long fittingCount = (maxBytes - receivedBytes) * result.size() / (receivedBytes + 1);
             int count = Math.clamp(fittingCount, 1, Math.min(MAX_CONCURRENT_REQUESTS, maxCount - result.size()));
             long nextEntry = firstEntry + result.size();
             collectEntries(await(handle.readUnconfirmedAsync(nextEntry, nextEntry + count - 1)));
         }
         return result;
+    }
+
+    /** An entry that exceeds the remaining bytes would be transferred and discarded. */
+    private boolean needsRound() {
+        return result.isEmpty()
+                || (result.size() < maxCount
+                        && receivedBytes + result.getLast().size() <= maxBytes
+                        && getElapsedNanos() < MAX_ROUNDS_DURATION.toNanos());
+    }
+
+    private long getElapsedNanos() {
+        return System.nanoTime() - startNanos;
     }
 
     private void collectEntries(LedgerEntries entries) {
