@@ -21,7 +21,10 @@ public final class PeriodicTask implements AutoCloseable {
         thread = Thread.ofPlatform().name(name).daemon().unstarted(() -> repeatStep(interval, step));
     }
 
-    /** Runs {@code step} now, and then {@code interval} after the end of each run. */
+    /**
+     * Runs {@code step} now, and then whenever the Unix time is a multiple of {@code interval} and no run is in progress. The polls of
+     * all tasks and nodes therefore share wake-ups, and their writes share an fsync.
+     */
     public static PeriodicTask start(String name, Duration interval, Step step) {
         PeriodicTask task = new PeriodicTask(name, interval, step);
         task.thread.start();
@@ -36,6 +39,7 @@ public final class PeriodicTask implements AutoCloseable {
     }
 
     private void repeatStep(Duration interval, Step step) {
+        long intervalMillis = Math.max(1, interval.toMillis());
         boolean failing = false;
         while (!closed) {
             try {
@@ -48,7 +52,7 @@ public final class PeriodicTask implements AutoCloseable {
                 failing = true;
             }
             try {
-                Thread.sleep(closed ? Duration.ZERO : interval);
+                Thread.sleep(closed ? 0 : intervalMillis - System.currentTimeMillis() % intervalMillis);
             } catch (InterruptedException e) {
                 return;
             }

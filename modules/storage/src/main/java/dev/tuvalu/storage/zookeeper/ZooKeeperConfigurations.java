@@ -105,10 +105,11 @@ final class ZooKeeperConfigurations {
                         "-1",
                         "nio.numSelectorThreads",
                         "1",
+                        // A request takes less time than the wake-up of a worker.
                         "nio.numWorkerThreads",
-                        "2",
+                        "0",
                         "commitProcessor.numWorkerThreads",
-                        "2")
+                        "0")
                 .forEach((key, value) -> System.setProperty("zookeeper." + key, value));
         disableFourLetterCommands();
     }
