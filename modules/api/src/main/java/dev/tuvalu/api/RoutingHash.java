@@ -56,9 +56,11 @@ public record RoutingHash(long high, long low) {
     private static void hashColumn(Hasher hasher, Column column) {
         hashString(hasher, column.getFeature());
         hasher.putInt(column.getIdsCount());
+        ByteBuffer ids = allocateLongs(column.getIdsCount());
         for (int index = 0; index < column.getIdsCount(); index++) {
-            hasher.putLong(column.getIds(index));
+            ids.putLong(column.getIds(index));
         }
+        hasher.putBytes(ids.flip());
     }
 
     private static void hashActions(Hasher hasher, SendEventsRequest request) {
@@ -66,13 +68,20 @@ public record RoutingHash(long high, long low) {
                 .mapToLong(name -> HASH_FUNCTION.hashString(name, UTF_8).asLong())
                 .toArray();
         ByteString actions = request.getActions();
+        ByteBuffer hashes = allocateLongs(actions.size());
         for (int event = 0; event < actions.size(); event++) {
             int nameIndex = Byte.toUnsignedInt(actions.byteAt(event));
             if (nameIndex >= nameHashes.length) {
                 throw ErrorMessages.createActionIndexError(event, nameIndex, nameHashes.length);
             }
-            hasher.putLong(nameHashes[nameIndex]);
+            hashes.putLong(nameHashes[nameIndex]);
         }
+        hasher.putBytes(hashes.flip());
+    }
+
+    /** The hasher is several times faster on a buffer than on single values. */
+    private static ByteBuffer allocateLongs(int count) {
+        return ByteBuffer.allocate(count * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     private static void hashString(Hasher hasher, String text) {

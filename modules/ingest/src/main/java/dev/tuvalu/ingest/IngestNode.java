@@ -25,6 +25,7 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Problem;
+import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.NodeContext;
@@ -61,6 +62,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -76,6 +78,8 @@ public final class IngestNode implements IngestService {
     /** The most heap that one unit of {@code ingest.max_fingerprints} takes. */
     public static final int FINGERPRINT_HEAP_BYTES = FingerprintSet.HEAP_BYTES;
 
+    private static final int MAX_COALESCED_BATCH_BYTES = 128 << 10;
+
     private static final TokenResponse FENCED_RESPONSE =
             TokenResponse.newBuilder().setFenced(true).build();
 
@@ -89,6 +93,7 @@ public final class IngestNode implements IngestService {
     private final List<Partition> partitions = new ArrayList<>();
     private final List<LeaderRouter> batchRouters = new ArrayList<>();
     private final List<BatchForwarder> forwarders = new ArrayList<>();
+    private final List<BatchCoalescer> coalescers = new ArrayList<>();
     private final LeaderRouter barrierRouter;
     private final BarrierRounds barriers;
     private final BarrierRounds proofBarriers;
@@ -124,6 +129,7 @@ public final class IngestNode implements IngestService {
             partitions.add(partition);
             batchRouters.add(new LeaderRouter(partition.getLoop(), cluster, settings.requestTimeout()));
             forwarders.add(new BatchForwarder(partition.getLoop(), cluster, deadlines));
+            coalescers.add(new BatchCoalescer(partition.getLoop(), cluster.getClock()));
         }
         this.tokenMerger = new TokenMerger(
                 request -> callLeader(request.getPartition(), LeaderMethods.CONFIRM_OFFSET, request),
@@ -339,7 +345,9 @@ public final class IngestNode implements IngestService {
             attemptCount.incrementAndGet();
             return sendBatch(leader, index, batch);
         };
-        return admitBatch(batch, _ -> batchRouters.get(index).callLeader(index, attempt))
+        BatchCoalescer coalescer = coalescers.get(index);
+        Executor executor = mayWaitForTick(batch.getBatch()) ? coalescer::executeAtTick : coalescer::executeNow;
+        return admitBatch(batch, executor, _ -> batchRouters.get(index).callLeader(index, attempt))
                 .thenApply(response -> {
                     if (response.getExpired()) {
                         throw deadlines.createExpiryError();
@@ -348,6 +356,14 @@ public final class IngestNode implements IngestService {
                             ? response.toBuilder().setRetried(true).build()
                             : response;
                 });
+    }
+
+    /** A lone batch has nothing to share its append with, a large one gains little, and a source awaits each acknowledgement. */
+    private boolean mayWaitForTick(StoredBatch batch) {
+        return !pendingBytes.isEmpty()
+                && !batch.hasSource()
+                && !batch.getLabels().isEmpty()
+                && batch.getSerializedSize() <= MAX_COALESCED_BATCH_BYTES;
     }
 
     /** Batches spread evenly, so the partitions of other leaders are assumed to resemble this node's. */
@@ -391,14 +407,15 @@ public final class IngestNode implements IngestService {
     }
 
     private CompletableFuture<AppendBatchResponse> appendForwardedBatch(AppendBatchRequest batch) {
-        return admitBatch(batch, partition -> partition.appendBatch(batch))
+        // The sender has already waited for its tick.
+        return admitBatch(batch, partitions.get(selectPartition(batch)).getLoop(), partition -> partition.appendBatch(batch))
                 .thenApply(response ->
                         response.toBuilder().setClockNanos(context.getNanos()).build());
     }
 
-    /** Reserves the batch's memory before it enters a loop's queue, and runs {@code append} on its partition's loop. */
+    /** Reserves the batch's memory before it enters a loop's queue, and runs {@code append} through {@code executor} on its partition's loop. */
     private CompletableFuture<AppendBatchResponse> admitBatch(
-            AppendBatchRequest batch, Function<Partition, CompletableFuture<AppendBatchResponse>> append) {
+            AppendBatchRequest batch, Executor executor, Function<Partition, CompletableFuture<AppendBatchResponse>> append) {
         int index = selectPartition(batch);
         String diskSpaceError = diskAdmission.getError();
         if (!diskSpaceError.isEmpty()) {
@@ -409,10 +426,14 @@ public final class IngestNode implements IngestService {
                     metrics.recordRefusal(Refusal.PENDING, index, settings.maxPendingBytes()));
         }
         Partition partition = partitions.get(index);
-        return callOnLoop(
-                partition.getLoop(),
-                () -> append.apply(partition).whenComplete((_, _) -> pendingBytes.release(batch)),
-                Function.identity());
+        var result = new CompletableFuture<AppendBatchResponse>();
+        executor.execute(() -> partition
+                .getLoop()
+                .onComplete(
+                        append.apply(partition).whenComplete((_, _) -> pendingBytes.release(batch)),
+                        result::complete,
+                        result::completeExceptionally));
+        return result;
     }
 
     private <T> CompletableFuture<List<T>> callPartitions(IntFunction<CompletableFuture<T>> call) {

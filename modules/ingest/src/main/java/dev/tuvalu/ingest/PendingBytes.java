@@ -21,6 +21,10 @@ final class PendingBytes {
         return reservedBytes.getAndUpdate(bytes -> bytes < limitBytes ? bytes + sizeBytes : bytes) < limitBytes;
     }
 
+    boolean isEmpty() {
+        return reservedBytes.get() == 0;
+    }
+
     void release(AppendBatchRequest request) {
         reservedBytes.addAndGet(-computeSizeBytes(request));
     }

@@ -1,5 +1,8 @@
 package dev.tuvalu.ingest;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import static dev.tuvalu.ingest.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -68,6 +71,53 @@ final class IngestNodeTest {
         assertThat(IntStream.range(0, 4).mapToObj(events::getColumn))
                 .containsExactly(new long[] {0, -1}, new long[] {3, 4}, new long[] {5, 6}, new long[] {7, 8});
         assertThat(events.getLabels()).containsExactly(0, 1);
+    }
+
+    @Test
+    void concurrentBatchesShareOneEntryPerTickInTheirOrder() {
+        startCluster("");
+        cluster.simulator.getLedgerStore().getConditions().setDelayRange(Duration.ofMillis(1), Duration.ofMillis(1));
+        var responses = new ArrayList<CompletableFuture<TokenResponse>>();
+        for (int number = 0; number < 400; number++) {
+            responses.add(leader.ingest.sendEvents(createBatch(number)));
+            cluster.simulator.runFor(BatchCoalescer.TICK_INTERVAL.dividedBy(20));
+        }
+        cluster.awaitValue(LoopFutures.collectValues(responses));
+
+        List<List<StoredBatch>> entries = readDataEntries();
+        assertThat(entries).hasSizeBetween(20, 22);
+        var events = new EventBatch(4);
+        entries.forEach(batches -> batches.forEach(events::addAll));
+        assertThat(Arrays.copyOf(events.getColumn(0), events.getSize()))
+                .containsExactly(LongStream.range(0, 400).toArray());
+    }
+
+    @Test
+    void sequentialBatchesDoNotWaitForTicks() {
+        startCluster("");
+        cluster.simulator.getLedgerStore().getConditions().setDelayRange(Duration.ofNanos(1000), Duration.ofNanos(1000));
+        long startNanos = cluster.simulator.getNanos();
+
+        IntStream.range(0, 20).forEach(number -> cluster.sendBatch(leader, createBatch(number)));
+
+        assertThat(Duration.ofNanos(cluster.simulator.getNanos() - startNanos))
+                .isLessThan(BatchCoalescer.TICK_INTERVAL.multipliedBy(5));
+    }
+
+    @Test
+    void slowStorageReceivesUpToEightFullEntriesAtOnce() {
+        startCluster("");
+        leader.gate.closePaths("/logs/");
+
+        var responses = IntStream.range(0, 20)
+                .mapToObj(number -> leader.ingest.sendEvents(createBatch(number, 8000)))
+                .toList();
+        cluster.runForMillis(50);
+
+        assertThat(leader.gate.getDelayedCount()).isEqualTo(8);
+        leader.gate.openPaths("/logs/");
+        cluster.awaitValue(LoopFutures.collectValues(responses));
+        assertThat(readDataEntries()).hasSize(20);
     }
 
     @Test

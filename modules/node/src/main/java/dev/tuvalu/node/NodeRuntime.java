@@ -100,8 +100,10 @@ public final class NodeRuntime implements AutoCloseable {
         var warmUp = new WarmUp(config);
         CompletableFuture<Void> kernels = warmUp.compileKernels(settings.role());
         var security = SecuritySettings.fromConfig(config);
-        int coreCount =
-                settings.role() == Role.COORDINATOR ? 1 : Runtime.getRuntime().availableProcessors();
+        // An ingest node decodes and hashes on its public threads. Its partitions share each tick's wake-ups on one loop.
+        int coreCount = settings.role() == Role.COORDINATOR || settings.role() == Role.INGEST
+                ? 1
+                : Runtime.getRuntime().availableProcessors();
         NettyTransport transport = resources.addResource(NettyTransport.start(
                 settings.listenHost(),
                 settings.host(),

@@ -43,6 +43,9 @@ public final class PartitionLeader {
     /** Further batches share the next entry, so a busy node sends fewer packets per batch. */
     private static final int MAX_APPENDS_IN_FLIGHT = 2;
 
+    /** The limit for full entries, with which a slow fsync would otherwise cap the partition's throughput and build a queue. */
+    private static final int MAX_FULL_APPENDS_IN_FLIGHT = 8;
+
     /** A lower bound of the time from the fence of {@code tuvalu recover} until the end of its repair. */
     private static final Duration MIN_REPAIR_DURATION = Duration.ofSeconds(1);
 
@@ -74,6 +77,7 @@ public final class PartitionLeader {
     /** The result of the head requests that wait for the next append to begin. */
     private @Nullable CompletableFuture<Long> requestedHead;
 
+    private long queuedEventCount;
     private int appendsInFlight;
     private long lastAppendNanos;
     /** The start of the latest committed append, or of this leadership. */
@@ -207,6 +211,7 @@ public final class PartitionLeader {
             fences.addFence(request.getFence(), response.thenApply(AppendBatchResponse::getOffset), nowNanos);
         }
         queuedBatches.add(batch);
+        queuedEventCount += batch.getLabels().size();
         scheduleFlush();
         return response;
     }
@@ -228,7 +233,7 @@ public final class PartitionLeader {
 
     /** Defers the append behind the loop's queued tasks, so that the batches among them share its entry. */
     private void scheduleFlush() {
-        if (!flushScheduled && appendsInFlight < MAX_APPENDS_IN_FLIGHT) {
+        if (!flushScheduled && mayAppend()) {
             flushScheduled = true;
             scope.execute(() -> {
                 flushScheduled = false;
@@ -238,9 +243,14 @@ public final class PartitionLeader {
     }
 
     private void flushQueue() {
-        while (appendsInFlight < MAX_APPENDS_IN_FLIGHT && (!queuedBatches.isEmpty() || headIsUrgent)) {
+        while (mayAppend() && (!queuedBatches.isEmpty() || headIsUrgent)) {
             appendEntry();
         }
+    }
+
+    private boolean mayAppend() {
+        boolean hasFullEntry = queuedEventCount >= context.settings().maxEntryEvents();
+        return appendsInFlight < (hasFullEntry ? MAX_FULL_APPENDS_IN_FLIGHT : MAX_APPENDS_IN_FLIGHT);
     }
 
     private void appendEntry() {
@@ -282,6 +292,7 @@ public final class PartitionLeader {
                             || hasOperation(queuedBatches.element()))) {
                 break;
             }
+            queuedEventCount -= queuedBatches.element().getLabels().size();
             batches.add(queuedBatches.remove());
         }
         return batches;
