@@ -13,6 +13,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [A clean stop needs a witness](clean-stops.md)
 - [Torn writes, copied disks and real losses](recovery.md)
 - [Full disks](full-disk.md)
+- [Slow appends on a shared disk, and the cost of ingest](append-tails.md)
 - [Slow storage nodes and coordinators](slow-storage.md)
 
 ## Ingest and sources

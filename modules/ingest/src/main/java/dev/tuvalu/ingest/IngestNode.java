@@ -408,14 +408,19 @@ public final class IngestNode implements IngestService {
 
     private CompletableFuture<AppendBatchResponse> appendForwardedBatch(AppendBatchRequest batch) {
         // The sender has already waited for its tick.
-        return admitBatch(batch, partitions.get(selectPartition(batch)).getLoop(), partition -> partition.appendBatch(batch))
+        return admitBatch(
+                        batch,
+                        partitions.get(selectPartition(batch)).getLoop(),
+                        partition -> partition.appendBatch(batch))
                 .thenApply(response ->
                         response.toBuilder().setClockNanos(context.getNanos()).build());
     }
 
     /** Reserves the batch's memory before it enters a loop's queue, and runs {@code append} through {@code executor} on its partition's loop. */
     private CompletableFuture<AppendBatchResponse> admitBatch(
-            AppendBatchRequest batch, Executor executor, Function<Partition, CompletableFuture<AppendBatchResponse>> append) {
+            AppendBatchRequest batch,
+            Executor executor,
+            Function<Partition, CompletableFuture<AppendBatchResponse>> append) {
         int index = selectPartition(batch);
         String diskSpaceError = diskAdmission.getError();
         if (!diskSpaceError.isEmpty()) {

@@ -1,8 +1,5 @@
 package dev.tuvalu.ingest;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.LongStream;
 import static dev.tuvalu.ingest.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,10 +19,13 @@ import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.IngestCluster.Node;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class IngestNodeTest {
@@ -95,7 +95,10 @@ final class IngestNodeTest {
     @Test
     void sequentialBatchesDoNotWaitForTicks() {
         startCluster("");
-        cluster.simulator.getLedgerStore().getConditions().setDelayRange(Duration.ofNanos(1000), Duration.ofNanos(1000));
+        cluster.simulator
+                .getLedgerStore()
+                .getConditions()
+                .setDelayRange(Duration.ofNanos(1000), Duration.ofNanos(1000));
         long startNanos = cluster.simulator.getNanos();
 
         IntStream.range(0, 20).forEach(number -> cluster.sendBatch(leader, createBatch(number)));

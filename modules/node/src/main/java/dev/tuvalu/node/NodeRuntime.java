@@ -100,7 +100,8 @@ public final class NodeRuntime implements AutoCloseable {
         var warmUp = new WarmUp(config);
         CompletableFuture<Void> kernels = warmUp.compileKernels(settings.role());
         var security = SecuritySettings.fromConfig(config);
-        // An ingest node decodes and hashes on its public threads. Its partitions share each tick's wake-ups on one loop.
+        // An ingest node decodes and hashes on its public threads. Its partitions share each tick's wake-ups on one
+        // loop.
         int coreCount = settings.role() == Role.COORDINATOR || settings.role() == Role.INGEST
                 ? 1
                 : Runtime.getRuntime().availableProcessors();

@@ -23,6 +23,7 @@ public final class BookKeeperConfigurations {
     private static final int REQUEST_TIMEOUT_SECONDS = 5;
     private static final int COPY_BYTES_PER_SECOND = 32 << 20;
     private static final int FILE_SIZE_MIB = 64;
+    private static final int FLUSH_BYTES = 1 << 20;
 
     private BookKeeperConfigurations() {}
 
@@ -34,8 +35,9 @@ public final class BookKeeperConfigurations {
         client.setZkTimeout(DisposableSession.TIMEOUT_MILLIS);
         client.setNettyMaxFrameSizeBytes(ServerSettings.MAX_FRAME_BYTES);
         client.setUseV2WireProtocol(true);
-        client.setNumIOThreads(2);
-        client.setNumWorkerThreads(2);
+        // The entries and responses of one tick share a wake-up of each thread.
+        client.setNumIOThreads(1);
+        client.setNumWorkerThreads(1);
         client.setThrottleValue(0);
 
         // Appends and recovery continue on two bookies, without ZooKeeper or a spare bookie.
@@ -91,6 +93,9 @@ public final class BookKeeperConfigurations {
         }
         bookie.setAllowLoopback(true);
         bookie.setServerNumIOThreads(2);
+        // An append only copies its entry to the write cache and queues it for the journal, which costs less than a
+        // wake-up.
+        bookie.setNumAddWorkerThreads(0);
         bookie.setNumReadWorkerThreads(4);
         bookie.setNumHighPriorityWorkerThreads(2);
         bookie.setNumLongPollWorkerThreads(1);
@@ -105,6 +110,9 @@ public final class BookKeeperConfigurations {
         bookie.setJournalMaxGroupWaitMSec(1);
         bookie.setJournalFlushWhenQueueEmpty(true);
         bookie.setJournalMaxMemorySizeMb((2L * ServerSettings.MAX_FRAME_BYTES) >> 20);
+        // Each write of the buffer is a system call, and the default of 64 KiB takes several for the entries of one
+        // tick.
+        bookie.setProperty("journalWriteBufferSizeKB", FLUSH_BYTES >> 10);
         bookie.setMaxJournalSizeMB(FILE_SIZE_MIB);
         bookie.setMaxBackupJournals(0);
 
@@ -118,7 +126,8 @@ public final class BookKeeperConfigurations {
         bookie.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 16);
         bookie.setReadBufferBytes(64 << 10);
         // Small, frequent flushes keep an entry log's fsync from delaying the journal's.
-        bookie.setFlushIntervalInBytes(4 << 20);
+        bookie.setFlushIntervalInBytes(FLUSH_BYTES);
+        bookie.setWriteBufferBytes(FLUSH_BYTES);
         bookie.setFlushInterval(2_000);
         bookie.setEntryLogSizeLimit((long) FILE_SIZE_MIB << 20);
 

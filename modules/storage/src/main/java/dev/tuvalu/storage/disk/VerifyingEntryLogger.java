@@ -8,6 +8,7 @@ import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
@@ -17,9 +18,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Executors;
 import org.apache.bookkeeper.bookie.AbstractLogCompactor;
+import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.DefaultEntryLogger;
 import org.apache.bookkeeper.bookie.EntryLogMetadata;
+import org.apache.bookkeeper.bookie.Journal;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.storage.CompactionEntryLog;
 import org.apache.bookkeeper.bookie.storage.EntryLogScanner;
@@ -56,12 +60,16 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
     private final Owner owner;
     private final LedgerDirsManager directories;
     private final Duration maxGarbageAge;
+    private final File journalDirectory;
+    private final SpaceReclaimer reclaimer = new SpaceReclaimer(Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("space-reclaimer").daemon().factory()));
 
     VerifyingEntryLogger(
             ServerConfiguration configuration, LedgerDirsManager directories, ByteBufAllocator allocator, Owner owner)
             throws IOException {
         super(configuration, directories, null, NullStatsLogger.INSTANCE, new BoundedAllocator(allocator));
         this.directory = directories.getAllLedgerDirs().getFirst().toPath();
+        this.journalDirectory = BookieImpl.getCurrentDirectory(configuration.getJournalDirs()[0]);
         this.owner = owner;
         this.directories = directories;
         this.maxGarbageAge =
@@ -72,6 +80,23 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
     @Override
     public synchronized void flush() throws IOException {
         super.flush();
+        reclaimJournalFiles();
+    }
+
+    /** A flush precedes each deletion of journal files, so this frees those of the previous one. */
+    private void reclaimJournalFiles() {
+        reclaimer.reclaimDeletedFiles();
+        for (long fileId : Journal.listJournalIds(journalDirectory, null)) {
+            reclaimer.retainFile(journalDirectory.toPath().resolve(Long.toHexString(fileId) + ".txn"));
+        }
+    }
+
+    @Override
+    public boolean removeEntryLog(long entryLogId) {
+        reclaimer.retainFile(getLogFile(entryLogId));
+        boolean isRemoved = super.removeEntryLog(entryLogId);
+        reclaimer.reclaimDeletedFiles();
+        return isRemoved;
     }
 
     /** Closes the open file, and starts another. */
