@@ -80,6 +80,14 @@ for name, labels in {
 }.items():
     pq.write_table(pa.table(LABELED_EVENT | labels), Path(__file__).with_name(f"{name}.parquet"), store_schema=False)
 
+pq.write_table(
+    pa.Table.from_pylist(
+        [{"user": 1, "clip": 2, "labels": {"watch": 12.5, "like": True}, "weights": {"like": 10}, "late": True}]
+    ),
+    Path(__file__).with_name("amounts.parquet"),
+    store_schema=False,
+)
+
 TABLE = pa.table({"user": ["ann"], "tags": [["surf", "jazz"]], "finish": [1]})
 for name, row_counts in {"empty-row-groups": [0, 1, 0, 1, 0], "only-empty-row-group": [0]}.items():
     with pq.ParquetWriter(Path(__file__).with_name(f"{name}.parquet"), TABLE.schema, store_schema=False) as writer:

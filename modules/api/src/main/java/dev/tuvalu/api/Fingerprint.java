@@ -12,6 +12,7 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -28,9 +29,12 @@ import java.util.List;
  * tag 3  one per action name that an event uses, ascending: the name
  * tag 4  for each event: uint8 index into the sections of tag 3
  * tag 8  one per column of tag 2 with an ID count other than 1: int32 name length, name, int32 counts
- * tag 9  one per objective that has a label, by ascending name: int32 name length, name, uint8 values
+ * tag 9  one per objective that has a label, by ascending name: int32 name length, name, uint8 values, with 3 for a label other than 0 and 1
  * tag 10 if a weight is not 1: float32 weights
  * tag 11 if an event has a skip flag: the uint8 values of skips
+ * tag 20 one per objective with a 3 in tag 9, by ascending name: int32 name length, name, those float32 labels
+ * tag 21 one per objective with a weight other than 1, by ascending name: int32 name length, name, float32 weights
+ * tag 22 if an event is late: the uint8 values of late
  * tag 64 only in a row operation, which has no other section but tag 1: the serialized RowOperation
  * tag 65 the name of the source, for a batch that has one; it has no other section
  * tag 66 only in an update of sources, which has no other section but tag 1: the serialized UpdateSourcesRequest
@@ -49,6 +53,9 @@ public record Fingerprint(long high, long low) {
     private static final byte LABELS_TAG = 9;
     private static final byte WEIGHTS_TAG = 10;
     private static final byte SKIPS_TAG = 11;
+    private static final byte LABEL_NUMBERS_TAG = 20;
+    private static final byte OBJECTIVE_WEIGHTS_TAG = 21;
+    private static final byte LATE_TAG = 22;
     private static final byte OPERATION_TAG = 64;
     private static final byte SOURCE_TAG = 65;
     private static final byte SOURCE_UPDATE_TAG = 66;
@@ -64,13 +71,20 @@ public record Fingerprint(long high, long low) {
         columns.forEach(column -> hashSection(hasher, COLUMN_TAG, encodeColumn(column)));
         hashActions(hasher, request);
         columns.forEach(column -> hashIdCounts(hasher, column));
-        request.getLabelsList().stream()
+        List<LabelColumn> labelColumns = request.getLabelsList().stream()
                 .sorted(Comparator.comparing(LabelColumn::getObjective))
-                .forEachOrdered(labels -> hashLabels(hasher, labels));
+                .toList();
+        labelColumns.forEach(labels -> hashLabels(hasher, labels));
         hashWeights(hasher, request.getWeightsList());
         byte[] skips = request.getSkips().toByteArray();
         if (hasValue(skips)) {
             hashSection(hasher, SKIPS_TAG, skips);
+        }
+        labelColumns.forEach(labels -> hashLabelNumbers(hasher, labels));
+        labelColumns.forEach(labels -> hashObjectiveWeights(hasher, labels));
+        byte[] late = request.getLate().toByteArray();
+        if (Bytes.contains(late, (byte) 1)) {
+            hashSection(hasher, LATE_TAG, late);
         }
         return finishHash(hasher);
     }
@@ -119,7 +133,7 @@ public record Fingerprint(long high, long low) {
     }
 
     private static void hashLabels(Hasher hasher, LabelColumn labels) {
-        byte[] values = labels.getValues().toByteArray();
+        byte[] values = LabelColumns.computeCanonicalValues(labels);
         if (hasValue(values)) {
             hashSection(
                     hasher,
@@ -131,7 +145,34 @@ public record Fingerprint(long high, long low) {
     }
 
     private static boolean hasValue(byte[] labels) {
-        return Bytes.contains(labels, (byte) 0) || Bytes.contains(labels, (byte) 1);
+        return Bytes.contains(labels, (byte) 0)
+                || Bytes.contains(labels, (byte) 1)
+                || Bytes.contains(labels, LabelColumns.NUMERIC_LABEL);
+    }
+
+    private static void hashLabelNumbers(Hasher hasher, LabelColumn labels) {
+        ByteBuffer section = startNamedSection(labels.getObjective(), labels.getNumbersCount() * Float.BYTES);
+        int nameBytes = section.position();
+        for (int event = 0; event < labels.getNumbersCount(); event++) {
+            if (LabelColumns.hasLabel(labels, event) && !LabelColumns.isBinary(LabelColumns.getLabel(labels, event))) {
+                section.putFloat(labels.getNumbers(event));
+            }
+        }
+        if (section.position() > nameBytes) {
+            hashSection(hasher, LABEL_NUMBERS_TAG, Arrays.copyOf(section.array(), section.position()));
+        }
+    }
+
+    private static void hashObjectiveWeights(Hasher hasher, LabelColumn labels) {
+        ByteBuffer section = startNamedSection(labels.getObjective(), labels.getWeightsCount() * Float.BYTES);
+        boolean hasWeight = false;
+        for (int event = 0; event < labels.getWeightsCount(); event++) {
+            section.putFloat(labels.getWeights(event));
+            hasWeight |= labels.getWeights(event) != 1;
+        }
+        if (hasWeight) {
+            hashSection(hasher, OBJECTIVE_WEIGHTS_TAG, section.array());
+        }
     }
 
     private static void hashWeights(Hasher hasher, List<Float> weights) {

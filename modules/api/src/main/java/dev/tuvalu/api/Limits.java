@@ -39,6 +39,18 @@ public final class Limits {
 
     private Limits() {}
 
+    /** {@code isAmount} states whether the label's objective has a {@code max_value}. */
+    public static boolean isValidLabel(float label, boolean isAmount) {
+        return label >= 0 && label <= (isAmount ? Float.MAX_VALUE : 1);
+    }
+
+    public static String describeLabelRange(String objective, boolean isAmount) {
+        return isAmount
+                ? "a finite amount of at least 0"
+                : "false, true or a number from 0 to 1, because objectives.%s.max_value is not set"
+                        .formatted(objective);
+    }
+
     public static boolean isValidWeight(float weight) {
         return weight > 0 && weight <= MAX_WEIGHT;
     }

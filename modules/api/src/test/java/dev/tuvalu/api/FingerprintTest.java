@@ -79,6 +79,58 @@ class FingerprintTest {
                 .doesNotHaveDuplicates();
     }
 
+    /** The expected value comes from a separate implementation too. */
+    @Test
+    void matchesTheStoredDefinitionOfFractionsObjectiveWeightsAndLateFlags() {
+        SendEventsRequest.Builder batch =
+                createFractionalBatch(1, 0.25f).setLate(ByteString.copyFrom(new byte[] {0, 1}));
+        batch.getLabelsBuilder(0).addWeights(10).addWeights(1);
+
+        assertThat(Fingerprint.compute(batch.build()))
+                .isEqualTo(new Fingerprint(0x0df28041371df79dL, 0xc5a95763ff0c2475L));
+    }
+
+    @Test
+    void distinguishesFractionsObjectiveWeightsAndLateFlags() {
+        SendEventsRequest.Builder weighted = createLabeledBatch();
+        weighted.getLabelsBuilder(0).addWeights(1).addWeights(2);
+
+        assertThat(Stream.of(
+                                createLabeledBatch(),
+                                weighted,
+                                createLabeledBatch().setLate(ByteString.copyFrom(new byte[] {0, 1})),
+                                createLabeledBatch().setLate(ByteString.copyFrom(new byte[] {1, 0})),
+                                createFractionalBatch(1, 0.25f),
+                                createFractionalBatch(0.25f, 1),
+                                createFractionalBatch(1, 0.5f))
+                        .map(batch -> Fingerprint.compute(batch.build())))
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void ignoresTheEncodingOfLabels() {
+        SendEventsRequest.Builder binaryNumbers =
+                createFractionalBatch(1, -0f).setLate(ByteString.copyFrom(new byte[2]));
+        binaryNumbers.getLabelsBuilder(0).addWeights(1).addWeights(1);
+        SendEventsRequest.Builder unusedNumber = createFractionalBatch(7, 0.25f);
+        unusedNumber.getLabelsBuilder(0).setValues(ByteString.copyFrom(new byte[] {1, 3}));
+
+        assertThat(Fingerprint.compute(binaryNumbers.build()))
+                .isEqualTo(Fingerprint.compute(createLabeledBatch().build()));
+        assertThat(Fingerprint.compute(unusedNumber.build()))
+                .isEqualTo(Fingerprint.compute(createFractionalBatch(1, 0.25f).build()));
+    }
+
+    private static SendEventsRequest.Builder createFractionalBatch(float first, float second) {
+        return createLabeledBatch()
+                .setLabels(
+                        0,
+                        LabelColumn.newBuilder()
+                                .setObjective("like")
+                                .addNumbers(first)
+                                .addNumbers(second));
+    }
+
     @Test
     void ignoresExplicitDefaults() {
         SendEventsRequest explicit = createBatch()

@@ -2,24 +2,23 @@ package dev.tuvalu.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import com.typesafe.config.Config;
-import dev.tuvalu.core.data.ActionKind;
-import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.cli.evaluate.Evaluation;
+import dev.tuvalu.cli.evaluate.ObjectiveResult;
+import dev.tuvalu.cli.evaluate.PredictionWriter;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.InputFiles;
 import dev.tuvalu.dataset.sort.SortedEvents;
+import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.learning.Evaluator;
-import dev.tuvalu.model.learning.Quality;
 import dev.tuvalu.node.MemoryLimit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.PrimitiveIterator;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -46,6 +45,13 @@ final class EvaluateCommand extends Subcommand {
                     "Events per second. Default: from the timestamps, or " + DEFAULT_EVENT_RATE + " without them.")
     private @Nullable Double eventRate;
 
+    @Option(
+            names = "--holdout",
+            paramLabel = "FRACTION",
+            description =
+                    "Stops learning before this last part of the events, and reports on that part, also per user.")
+    private @Nullable Double holdout;
+
     @Option(names = "--predictions", paramLabel = "FILE", description = "Writes each prediction, as CSV.")
     private @Nullable Path predictionsFile;
 
@@ -55,28 +61,30 @@ final class EvaluateCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         checkArgument(eventRate == null || eventRate > 0, "--event-rate is %s; expected a positive number", eventRate);
+        checkArgument(
+                holdout == null || (holdout > 0 && holdout < 1),
+                "--holdout is %s; expected a number above 0 and below 1",
+                holdout);
         Config config = MemoryLimit.resolveMemoryLimit(configOptions.loadConfig());
         Schema schema = Schema.fromConfig(config);
         EventSchema eventSchema =
                 EventSchema.fromTopology(schema.buildTopology().build());
         List<Path> files = input.listFiles();
         checkPredictionsFile(files);
-        List<ActionKind> actionKinds = eventSchema.getActionNames().stream()
-                .map(name -> ActionKind.fromAction(name, schema.objectives()))
-                .toList();
-        List<Quality> qualities;
+        List<ObjectiveResult> results;
         SortedEvents.Summary summary;
         try (var evaluator = new Evaluator(schema, config, config.getDuration("trainer.batch_interval"));
                 SortedEvents history = input.loadEvents(files, eventSchema);
-                PredictionWriter predictions = predictionsFile == null
-                        ? null
-                        : new PredictionWriter(predictionsFile, schema.objectives(), evaluator::computeScores)) {
-            var quantities = new QuantityDetector(schema);
-            qualities = evaluateEvents(evaluator, history, predictions, actionKinds, quantities);
-            quantities.listNotices().forEach(input::printNotice);
+                PredictionWriter predictions =
+                        predictionsFile == null ? null : new PredictionWriter(predictionsFile, schema)) {
             summary = history.getSummary();
+            var settings = new Evaluation.Settings(
+                    selectEventRate(summary), countHoldoutEvents(summary), findUserFeature(schema, config));
+            var evaluation = new Evaluation(schema, settings, evaluator, history, predictions);
+            results = evaluation.evaluateEvents();
+            evaluation.listNotices().forEach(input::printNotice);
         }
-        printResult(schema.objectives(), qualities, summary);
+        printResults(schema.objectives(), results, summary);
         return ExitCode.OK;
     }
 
@@ -91,84 +99,57 @@ final class EvaluateCommand extends Subcommand {
         }
     }
 
-    private List<Quality> evaluateEvents(
-            Evaluator evaluator,
-            SortedEvents history,
-            @Nullable PredictionWriter predictions,
-            List<ActionKind> actionKinds,
-            QuantityDetector quantities)
-            throws IOException {
-        if (predictions != null) {
-            evaluator.setRecorder(predictions);
+    /** Returns null if the timestamps apply. */
+    private @Nullable Double selectEventRate(SortedEvents.Summary summary) {
+        if (eventRate != null || summary.timestampUnit() != null || summary.eventCount() == 0) {
+            return eventRate;
         }
-        boolean hasTimestamps = history.getSummary().timestampUnit() != null;
-        if (eventRate == null && !hasTimestamps && history.getSummary().eventCount() > 0) {
-            input.printNotice("without timestamps or --event-rate, the events arrive at %d per second"
-                    .formatted(DEFAULT_EVENT_RATE));
-        }
-        double fixedRate = eventRate == null ? DEFAULT_EVENT_RATE : eventRate;
-        PrimitiveIterator.OfLong indexes = LongStream.range(0, Long.MAX_VALUE).iterator();
-        history.forEachEvent("Evaluating", event -> {
-            long timestampMillis = eventRate == null && hasTimestamps
-                    ? history.getTimestampMillis(event)
-                    : (long) (1000 * indexes.nextLong() / fixedRate);
-            if (predictions != null) {
-                predictions.addRowNumber(event.getRowNumber());
-            }
-            EventBatch batch = evaluator.startEvent(timestampMillis);
-            event.addToBatch(batch);
-            quantities.addLastEvent(batch);
-            int actionIndex = event.getOutcome().actionIndex();
-            if (actionIndex >= 0) {
-                batch.getEventLabels().setActionKind(batch.getSize() - 1, actionKinds.get(actionIndex));
-            }
-        });
-        return evaluator.finish();
+        input.printNotice(
+                "without timestamps or --event-rate, the events arrive at %d per second".formatted(DEFAULT_EVENT_RATE));
+        return (double) DEFAULT_EVENT_RATE;
     }
 
-    private void printResult(List<String> objectives, List<Quality> qualities, SortedEvents.Summary summary) {
+    private long countHoldoutEvents(SortedEvents.Summary summary) {
+        return holdout == null
+                ? 0
+                : Math.min(summary.eventCount(), Math.max(1, Math.round(holdout * summary.eventCount())));
+    }
+
+    /** Returns the user of the reaction to skips, or else the first request-side feature that is not a list, or -1. */
+    private static int findUserFeature(Schema schema, Config config) {
+        int user = ModelSettings.fromConfig(config).findResponsiveFeature(schema, Schema.Side.REQUEST);
+        return user >= 0
+                ? user
+                : Iterables.indexOf(
+                        schema.features(), feature -> feature.side() == Schema.Side.REQUEST && !feature.isList());
+    }
+
+    private void printResults(List<String> objectives, List<ObjectiveResult> results, SortedEvents.Summary summary) {
+        long eventCount = holdout == null ? summary.eventCount() : countHoldoutEvents(summary);
+        boolean reportsSkipped = input.skipsInvalidRows() || summary.skippedCount() > 0;
         if (json) {
-            ObjectNode result = formatJson(summary.eventCount(), qualities.getFirst());
+            ObjectNode report = results.getFirst().formatJson(eventCount);
             for (int objective = 0; objective < objectives.size(); objective++) {
-                Quality quality = qualities.get(objective);
-                result.withObjectProperty("objectives")
-                        .set(objectives.get(objective), formatJson(quality.eventCount(), quality));
+                ObjectiveResult result = results.get(objective);
+                report.withObjectProperty("objectives")
+                        .set(
+                                objectives.get(objective),
+                                result.formatJson(result.quality().eventCount()));
             }
-            getOutput()
-                    .println(
-                            (input.skipsInvalidRows() || summary.skippedCount() > 0)
-                                    ? result.put("skipped", summary.skippedCount())
-                                    : result);
+            getOutput().println(reportsSkipped ? report.put("skipped", summary.skippedCount()) : report);
             return;
         }
-        String skipped = (input.skipsInvalidRows() || summary.skippedCount() > 0)
-                ? ", %d skipped".formatted(summary.skippedCount())
-                : "";
-        printLine(summary.eventCount() + " events" + skipped, qualities.getFirst());
-        for (int objective = 0; objective < objectives.size(); objective++) {
-            Quality quality = qualities.get(objective);
-            printLine("  %s, %d events".formatted(objectives.get(objective), quality.eventCount()), quality);
-        }
-    }
-
-    private void printLine(String subject, Quality quality) {
+        String skipped = reportsSkipped ? ", %d skipped".formatted(summary.skippedCount()) : "";
         getOutput()
                 .printf(
-                        "%s: AUC %.4f, log loss %.4f, mean label %.4g, mean prediction %.4g%n",
-                        subject, quality.auc(), quality.logLoss(), quality.positiveRate(), quality.meanPrediction());
-    }
-
-    private static ObjectNode formatJson(long eventCount, Quality quality) {
-        return JsonNodeFactory.instance
-                .objectNode()
-                .put("events", eventCount)
-                .put("auc", replaceNanByNull(quality.auc()))
-                .put("log_loss", replaceNanByNull(quality.logLoss()))
-                .put("mean_label", replaceNanByNull(quality.positiveRate()))
-                .put("mean_prediction", replaceNanByNull(quality.meanPrediction()));
-    }
-
-    private static @Nullable Double replaceNanByNull(double value) {
-        return Double.isNaN(value) ? null : value;
+                        "%d events%s: %s%n",
+                        eventCount, skipped, results.getFirst().formatText());
+        for (int objective = 0; objective < objectives.size(); objective++) {
+            ObjectiveResult result = results.get(objective);
+            getOutput()
+                    .printf(
+                            "  %s, %d events: %s%n",
+                            objectives.get(objective), result.quality().eventCount(), result.formatText());
+        }
     }
 }

@@ -32,21 +32,28 @@ final class BatchFilter {
                 .setActions(actions.toByteString());
         batch.getColumnsList().forEach(column -> selected.addColumns(selectIds(column, events)));
         batch.getLabelsList()
-                .forEach(labels ->
-                        selected.addLabels(labels.toBuilder().setValues(selectBytes(labels.getValues(), events))));
-        if (!batch.getSkips().isEmpty()) {
-            selected.setSkips(selectBytes(batch.getSkips(), events));
-        }
-        if (batch.getWeightsCount() > 0) {
-            events.stream().forEach(event -> selected.addWeights(batch.getWeights(event)));
-        }
-        return selected.build();
+                .forEach(labels -> selected.addLabelsBuilder()
+                        .setObjective(labels.getObjective())
+                        .setValues(selectBytes(labels.getValues(), events))
+                        .addAllNumbers(selectFloats(labels.getNumbersList(), events))
+                        .addAllWeights(selectFloats(labels.getWeightsList(), events)));
+        return selected.setSkips(selectBytes(batch.getSkips(), events))
+                .setLate(selectBytes(batch.getLate(), events))
+                .addAllWeights(selectFloats(batch.getWeightsList(), events))
+                .build();
     }
 
+    /** An empty column stays empty. */
     private static ByteString selectBytes(ByteString values, BitSet events) {
         ByteString.Output selected = ByteString.newOutput();
-        events.stream().forEach(event -> selected.write(values.byteAt(event)));
+        if (!values.isEmpty()) {
+            events.stream().forEach(event -> selected.write(values.byteAt(event)));
+        }
         return selected.toByteString();
+    }
+
+    private static List<Float> selectFloats(List<Float> values, BitSet events) {
+        return values.isEmpty() ? values : events.stream().mapToObj(values::get).toList();
     }
 
     private static Column.Builder selectIds(Column column, BitSet events) {

@@ -30,7 +30,9 @@ public final class EventBatchBuilder {
         int actionIndex = outcomes.addActionName(event.action());
         columns.addRow(event.values());
         event.labels().forEach(outcomes::addLabel);
+        event.weights().forEach(outcomes::addWeight);
         outcomes.addSkipFlag(event.skip());
+        outcomes.addLateFlag(event.late());
         outcomes.finishEvent(actionIndex, event.weight());
         return this;
     }

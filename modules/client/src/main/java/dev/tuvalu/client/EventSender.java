@@ -90,11 +90,9 @@ public final class EventSender implements AutoCloseable {
         if (event.labels().isEmpty()) {
             checkAction(event.action());
         }
-        checkArgument(
-                topology.getObjectivesList().containsAll(event.labels().keySet()),
-                "labels is %s; expected only the objectives %s",
-                event.labels(),
-                topology.getObjectivesList());
+        checkObjectives("labels", event.labels());
+        checkObjectives("weights", event.weights());
+        event.labels().forEach(this::checkLabel);
         topology.getFeaturesList()
                 .forEach(feature -> checkValue(feature, event.values().getColumn(feature.getName())));
         return addToBatch(event.action(), events -> events.addEvent(event));
@@ -158,6 +156,23 @@ public final class EventSender implements AutoCloseable {
                 "features is %s; expected %s in any order",
                 features,
                 expectedFeatures);
+    }
+
+    private void checkObjectives(String fieldName, Map<String, Float> values) {
+        checkArgument(
+                topology.getObjectivesList().containsAll(values.keySet()),
+                "%s is %s; expected only the objectives %s",
+                fieldName,
+                values,
+                topology.getObjectivesList());
+    }
+
+    private void checkLabel(String objective, float label) {
+        boolean isAmount = topology.containsMaxValues(objective);
+        if (!Limits.isValidLabel(label, isAmount)) {
+            throw new IllegalArgumentException("labels.%s is %s; expected %s"
+                    .formatted(objective, label, Limits.describeLabelRange(objective, isAmount)));
+        }
     }
 
     private void checkAction(String action) {

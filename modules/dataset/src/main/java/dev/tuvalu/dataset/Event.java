@@ -3,8 +3,9 @@ package dev.tuvalu.dataset;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.EventLabels;
+import dev.tuvalu.core.data.Schema;
 import java.io.IOException;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One row of the input that is valid, except perhaps for its action. Its encoding is private to the temporary files of one process. */
@@ -14,13 +15,15 @@ public final class Event {
     // The low bits of an encoded event's header, above which is the length of idCounts.
     private static final int HAS_WEIGHT = 1;
     private static final int HAS_SKIP = 2;
-    private static final int FLAG_COUNT = 2;
+    private static final int HAS_DETAILS = 4;
+    private static final int FLAG_COUNT = 3;
 
     /**
      * The labels of an event. In a mask, bit {@code i} stands for objective {@code i}.
      *
      * @param actionIndex an index into {@link EventSchema#getActionNames}, {@link #NO_ACTION} or {@link #UNKNOWN_ACTION}
      * @param actionHash identifies the action as the row states it, whichever actions the schema has; 0 without an action
+     * @param positiveMask the objectives whose label is above 0
      * @param skip null if the row has no skip flag
      */
     public record Outcome(
@@ -29,7 +32,8 @@ public final class Event {
             int positiveMask,
             int omittedMask,
             float weight,
-            @Nullable Boolean skip) {
+            @Nullable Boolean skip,
+            OutcomeDetails details) {
         /** The row has labels instead. */
         public static final int NO_ACTION = -1;
 
@@ -37,13 +41,7 @@ public final class Event {
         public static final int UNKNOWN_ACTION = -2;
 
         public Outcome(int actionIndex, int actionHash, int positiveMask, int omittedMask, float weight) {
-            this(actionIndex, actionHash, positiveMask, omittedMask, weight, null);
-        }
-
-        public Outcome withSkip(@Nullable Boolean newSkip) {
-            return Objects.equals(newSkip, skip)
-                    ? this
-                    : new Outcome(actionIndex, actionHash, positiveMask, omittedMask, weight, newSkip);
+            this(actionIndex, actionHash, positiveMask, omittedMask, weight, null, OutcomeDetails.NONE);
         }
 
         public boolean hasAction() {
@@ -60,6 +58,35 @@ public final class Event {
 
         public boolean isPositive(int objective) {
             return (positiveMask >> objective & 1) == 1;
+        }
+
+        /** Returns the label in its objective's unit. Requires {@link #hasLabel}. */
+        public float getLabel(int objective) {
+            return details.labels().isEmpty()
+                    ? positiveMask >> objective & 1
+                    : (float) details.labels().get(objective);
+        }
+
+        /** Adds everything but the masks, the weight and the action to an event of {@code target}. */
+        private void completeEvent(Schema schema, EventLabels target, int event) {
+            for (int objective = 0; objective < schema.getObjectiveCount(); objective++) {
+                if (hasLabel(objective) && (!details.labels().isEmpty() || schema.isAmount(objective))) {
+                    target.setLabel(
+                            event,
+                            objective,
+                            EventLabels.normalizeLabel(getLabel(objective), schema.getMaxValue(objective)));
+                }
+            }
+            for (int objective = 0; objective < details.weights().length(); objective++) {
+                target.setWeightFactor(
+                        event, objective, (float) details.weights().get(objective));
+            }
+            if (skip != null) {
+                target.setSkipFlag(event, skip);
+            }
+            if (details.late()) {
+                target.markAsLate(event);
+            }
         }
     }
 
@@ -94,20 +121,28 @@ public final class Event {
         return idCounts == null ? 1 : idCounts[feature];
     }
 
+    /** Returns the index in {@link #getIds} at which the feature's IDs start. */
+    public int getIdStart(int feature) {
+        int index = 0;
+        for (int earlierFeature = 0; earlierFeature < feature; earlierFeature++) {
+            index += getIdCount(earlierFeature);
+        }
+        return index;
+    }
+
     public Outcome getOutcome() {
         return outcome;
     }
 
-    public void addToBatch(EventBatch batch) {
+    /** {@code schema} is that of {@code batch}. */
+    public void addToBatch(Schema schema, EventBatch batch) {
         for (int feature = 0, index = 0; index < ids.length; feature++) {
             for (int end = index + getIdCount(feature); index < end; index++) {
                 batch.addId(feature, ids[index]);
             }
         }
         batch.finishEvent(outcome.positiveMask, outcome.omittedMask, outcome.weight);
-        if (outcome.skip != null) {
-            batch.getEventLabels().setSkipFlag(batch.getSize() - 1, outcome.skip);
-        }
+        outcome.completeEvent(schema, batch.getEventLabels(), batch.getSize() - 1);
     }
 
     public EventTimestamp getTimestamp() {
@@ -119,7 +154,10 @@ public final class Event {
     }
 
     public int estimateHeapBytes() {
-        return OVERHEAD_BYTES + Long.BYTES * ids.length + (idCounts == null ? 0 : Integer.BYTES * idCounts.length);
+        return OVERHEAD_BYTES
+                + outcome.details.estimateHeapBytes()
+                + Long.BYTES * ids.length
+                + (idCounts == null ? 0 : Integer.BYTES * idCounts.length);
     }
 
     public void writeEvent(CodedOutputStream output) throws IOException {
@@ -132,7 +170,8 @@ public final class Event {
         // The defaults, which most inputs have, take one byte.
         output.writeUInt32NoTag((idCounts == null ? 0 : idCounts.length << FLAG_COUNT)
                 | (outcome.weight == 1 ? 0 : HAS_WEIGHT)
-                | (outcome.skip == null ? 0 : HAS_SKIP));
+                | (outcome.skip == null ? 0 : HAS_SKIP)
+                | (outcome.details.isEmpty() ? 0 : HAS_DETAILS));
         for (int feature = 0; idCounts != null && feature < idCounts.length; feature++) {
             output.writeUInt32NoTag(idCounts[feature]);
         }
@@ -145,6 +184,9 @@ public final class Event {
         }
         if (outcome.skip != null) {
             output.writeBoolNoTag(outcome.skip);
+        }
+        if (!outcome.details.isEmpty()) {
+            outcome.details.writeDetails(output);
         }
     }
 
@@ -166,7 +208,8 @@ public final class Event {
                 input.readUInt32(),
                 input.readUInt32(),
                 (header & HAS_WEIGHT) == 0 ? 1 : input.readFloat(),
-                (header & HAS_SKIP) == 0 ? null : input.readBool());
+                (header & HAS_SKIP) == 0 ? null : input.readBool(),
+                (header & HAS_DETAILS) == 0 ? OutcomeDetails.NONE : OutcomeDetails.readDetails(input));
         return new Event(rowNumber, timestamp, ids, idCounts, outcome);
     }
 }

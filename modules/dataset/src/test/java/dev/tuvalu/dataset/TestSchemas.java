@@ -6,6 +6,7 @@ import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.Schema;
 import java.util.List;
+import java.util.Map;
 
 public final class TestSchemas {
     private TestSchemas() {}
@@ -18,6 +19,7 @@ public final class TestSchemas {
                         .toList(),
                 actionLabels,
                 List.of(),
+                Map.of(),
                 Limits.MAX_EVENTS);
     }
 

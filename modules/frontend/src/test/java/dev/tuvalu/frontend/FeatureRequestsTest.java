@@ -85,7 +85,7 @@ class FeatureRequestsTest {
      'tags': [], 'labels': {'like': 1}, 'action': 'skip' | events[0]: has both
      'tags': [], 'labels': {'like': 1}, 'action': '' | events[0].action
      'labels': {'share': 1} | events[0].labels.share: unknown field
-     'labels': {'like': 0.5} | events[0].labels.like: is 0.5
+     'labels': {'like': 1.5} | events[0].labels.like: is 1.5
      'weight': 0 | events[0].weight: is 0
      'weight': -1 | events[0].weight: is -1
      'weight': 1e999 | events[0].weight: is 1e999

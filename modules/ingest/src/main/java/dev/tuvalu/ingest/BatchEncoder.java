@@ -1,6 +1,5 @@
 package dev.tuvalu.ingest;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
@@ -12,10 +11,7 @@ import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
-import dev.tuvalu.api.v1.LabelColumn;
 import dev.tuvalu.api.v1.SendEventsRequest;
-import dev.tuvalu.core.data.ActionKind;
-import dev.tuvalu.core.data.ActionMasks;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
@@ -42,16 +38,14 @@ public final class BatchEncoder {
         var batch = StoredBatch.newBuilder()
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
-                .setSkips(request.getSkips())
                 .setIds(encodeIds(columns))
-                .setIdCounts(encodeIdCounts(schema, columns, EventOutcomes.countEvents(request)))
-                .setWeights(encodeWeights(request));
+                .setIdCounts(encodeIdCounts(schema, columns, EventOutcomes.countEvents(request)));
         if (request.hasSource()) {
             batch.setSource(request.getSource().toBuilder()
                     .clearObservedToken()
                     .setUnknownFields(UnknownFieldSet.getDefaultInstance()));
         }
-        setLabels(schema, request, batch);
+        OutcomeEncoder.encodeOutcomes(schema, request, batch);
         return AppendBatchRequest.newBuilder()
                 .setBatch(batch)
                 .setRoutingHashHigh(routingHash.high())
@@ -110,75 +104,9 @@ public final class BatchEncoder {
         });
     }
 
-    private static ByteString encodeWeights(SendEventsRequest request) {
-        return encodeBytes(
-                request.getWeightsCount() * Float.BYTES,
-                weights -> request.getWeightsList().forEach(weights::putFloat));
-    }
-
-    private static ByteString encodeBytes(int sizeBytes, Consumer<ByteBuffer> writeValues) {
+    static ByteString encodeBytes(int sizeBytes, Consumer<ByteBuffer> writeValues) {
         var bytes = new byte[sizeBytes];
         writeValues.accept(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN));
         return UnsafeByteOperations.unsafeWrap(bytes);
-    }
-
-    private static void setLabels(Schema schema, SendEventsRequest request, StoredBatch.Builder batch) {
-        var positiveMasks = new byte[EventOutcomes.countEvents(request)];
-        var omittedMasks = new byte[positiveMasks.length];
-        Arrays.fill(omittedMasks, (byte) ((1 << schema.getObjectiveCount()) - 1));
-        addActions(schema, request, positiveMasks, omittedMasks);
-        batch.setActionKinds(encodeActionKinds(schema, request));
-        for (LabelColumn labels : request.getLabelsList()) {
-            addLabels(
-                    schema.objectives().indexOf(labels.getObjective()),
-                    labels.getValues().toByteArray(),
-                    positiveMasks,
-                    omittedMasks);
-        }
-        batch.setLabels(UnsafeByteOperations.unsafeWrap(positiveMasks));
-        if (!Arrays.equals(omittedMasks, new byte[omittedMasks.length])) {
-            batch.setOmittedLabels(UnsafeByteOperations.unsafeWrap(omittedMasks));
-        }
-    }
-
-    private static ByteString encodeActionKinds(Schema schema, SendEventsRequest request) {
-        byte[] codesByAction = Bytes.toArray(Lists.transform(
-                request.getActionNamesList(),
-                name -> (name.equals(EventOutcomes.NO_ACTION)
-                                ? ActionKind.NONE
-                                : ActionKind.fromAction(name, schema.objectives()))
-                        .getCode()));
-        byte[] codes = request.getActions().toByteArray();
-        for (int event = 0; event < codes.length; event++) {
-            codes[event] = codesByAction[Byte.toUnsignedInt(codes[event])];
-        }
-        return UnsafeByteOperations.unsafeWrap(codes);
-    }
-
-    private static void addLabels(int objective, byte[] labels, byte[] positiveMasks, byte[] omittedMasks) {
-        for (int event = 0; event < labels.length; event++) {
-            if (labels[event] != EventOutcomes.OMITTED_LABEL) {
-                positiveMasks[event] |= (byte) (labels[event] << objective);
-                omittedMasks[event] &= (byte) ~(1 << objective);
-            }
-        }
-    }
-
-    private static void addActions(
-            Schema schema, SendEventsRequest request, byte[] positiveMasks, byte[] omittedMasks) {
-        var masksByAction = new ActionMasks[request.getActionNamesCount()];
-        for (int action = 0; action < masksByAction.length; action++) {
-            String name = request.getActionNames(action);
-            Boolean positive = schema.actionLabels().get(name);
-            masksByAction[action] = positive == null
-                    ? new ActionMasks(0, (1 << schema.getObjectiveCount()) - 1)
-                    : ActionMasks.fromAction(name, positive, schema.objectives());
-        }
-        byte[] actions = request.getActions().toByteArray();
-        for (int event = 0; event < actions.length; event++) {
-            ActionMasks masks = masksByAction[Byte.toUnsignedInt(actions[event])];
-            positiveMasks[event] = (byte) masks.positiveMask();
-            omittedMasks[event] = (byte) masks.omittedMask();
-        }
     }
 }

@@ -29,8 +29,9 @@ class BatchEncoderTest {
 
         EventLabels labels = events.getEventLabels();
         assertThat(IntStream.range(0, 3)
-                        .mapToObj(objective ->
-                                labels.hasLabel(0, objective) ? String.valueOf(labels.getLabel(0, objective)) : "-")
+                        .mapToObj(objective -> labels.hasLabel(0, objective)
+                                ? String.valueOf((int) labels.getLabel(0, objective))
+                                : "-")
                         .collect(Collectors.joining()))
                 .isEqualTo(expectedLabels);
     }

@@ -1,7 +1,9 @@
 package dev.tuvalu.model;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.typesafe.config.Config;
+import dev.tuvalu.core.data.ObjectiveKeys;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.data.SchemaParser;
 import dev.tuvalu.model.math.MatrixMath;
@@ -11,6 +13,7 @@ import java.util.stream.IntStream;
 /**
  * The model's size, initial values and learning rates; reference.conf describes each key.
  *
+ * @param skipThresholds the {@code skip_below} of each objective that has one, by name
  * @param features by feature ID
  */
 public record ModelSettings(
@@ -18,6 +21,7 @@ public record ModelSettings(
         float denseVariance,
         float embeddingDecay,
         SkipRule skipRule,
+        ImmutableMap<String, Float> skipThresholds,
         ImmutableList<FeatureSettings> features) {
     /** The keys of this module that stored data depends on. The others may change at any restart. */
     public static final ImmutableList<String> FIXED_KEYS = ImmutableList.of("model.hidden_units");
@@ -71,6 +75,7 @@ public record ModelSettings(
                 readFloat(config, "model.dense_variance", 0, 10),
                 readFloat(config, "model.embedding_decay", 0, 0.01),
                 new SkipRule(config.getInt("model.skip_window"), config.getInt("model.skip_duration")),
+                ObjectiveKeys.readSkipThresholds(config),
                 config.getStringList("model.features").stream()
                         .map(name -> FeatureSettings.fromConfig(config, name))
                         .collect(ImmutableList.toImmutableList()));

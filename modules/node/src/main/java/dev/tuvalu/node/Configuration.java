@@ -8,6 +8,7 @@ import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigParseOptions;
 import com.typesafe.config.ConfigUtil;
 import com.typesafe.config.ConfigValue;
+import dev.tuvalu.core.data.ObjectiveKeys;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.data.SchemaParser;
 import dev.tuvalu.model.row.TableKeys;
@@ -68,6 +69,7 @@ public final class Configuration {
                     entry.getValue().origin().description());
         }
         validateSharedTables(config, schema);
+        ObjectiveKeys.readSkipThresholds(config);
 
         return config;
     }
@@ -77,6 +79,10 @@ public final class Configuration {
             case "actions" -> path.size() == 2;
             case "features" ->
                 path.size() == 3 && schema.findFeature(path.get(1)) >= 0 && FEATURE_KEYS.contains(path.get(2));
+            case "objectives" ->
+                path.size() == 3
+                        && schema.objectives().contains(path.get(1))
+                        && ObjectiveKeys.NAMES.contains(path.get(2));
             default -> false;
         };
     }

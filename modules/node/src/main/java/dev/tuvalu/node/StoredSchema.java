@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigRenderOptions;
+import dev.tuvalu.core.data.ObjectiveKeys;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.node.proto.FixedSettings;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -38,6 +40,10 @@ public final class StoredSchema {
             .addAll(ModelSettings.FIXED_KEYS)
             .build();
 
+    private static final String UNSET = "unset";
+    private static final Splitter LIST_SPLITTER =
+            Splitter.on(CharMatcher.anyOf("[,]")).omitEmptyStrings();
+
     private StoredSchema() {}
 
     /** Returns the values of {@code config} that cannot change once a cluster has been created, by key. */
@@ -51,6 +57,11 @@ public final class StoredSchema {
                     config.getValue(key).render(ConfigRenderOptions.concise()).replace("\"", ""));
         }
         Schema schema = Schema.fromConfig(config);
+        for (String objective : schema.objectives()) {
+            values.put(
+                    ObjectiveKeys.formatKey(objective, ObjectiveKeys.MAX_VALUE),
+                    Objects.toString(schema.maxValues().get(objective), UNSET));
+        }
         for (int id = 0; id < schema.getFeatureCount(); id++) {
             Schema.Feature feature = schema.getFeature(id);
             putFeatureValues(
@@ -95,10 +106,11 @@ public final class StoredSchema {
                 version,
                 FORMAT_VERSION);
         var values = new HashMap<>(stored.getValuesMap());
-        List<String> names = Splitter.on(CharMatcher.anyOf("[,]"))
-                .omitEmptyStrings()
-                .splitToList(stored.getValuesOrThrow("model.features"));
+        List<String> names = LIST_SPLITTER.splitToList(stored.getValuesOrThrow("model.features"));
         names.forEach(name -> values.putIfAbsent("features." + name + ".type", "id"));
+        for (String objective : LIST_SPLITTER.split(values.getOrDefault("model.objectives", ""))) {
+            values.putIfAbsent(ObjectiveKeys.formatKey(objective, ObjectiveKeys.MAX_VALUE), UNSET);
+        }
         if (version == 1) {
             values.put("model.objectives", "[]");
             for (String name : names) {

@@ -61,6 +61,18 @@ class StoredSchemaTest {
     }
 
     @Test
+    void refusesAMaxValueThatAnEarlierReleaseHasNotStored() {
+        FixedSettings stored = CURRENT_VERSION.toBuilder()
+                .putValues("model.objectives", "[watch]")
+                .build();
+
+        StoredSchema.checkConfig(stored, loadConfig("model.objectives=[watch]", "objectives.watch.skip_below=0.1"));
+        assertThatThrownBy(() -> StoredSchema.checkConfig(
+                        stored, loadConfig("model.objectives=[watch]", "objectives.watch.max_value=300")))
+                .hasMessageStartingWith("objectives.watch.max_value is 300.0, but the cluster was created with unset");
+    }
+
+    @Test
     void refusesNewerVersion() {
         assertThatThrownBy(() -> StoredSchema.checkConfig(
                         CURRENT_VERSION.toBuilder().setFormatVersion(3).build(), loadConfig()))

@@ -47,9 +47,14 @@ final class EventEncoder {
                 !outcome.hasAction() && objective < schema.objectives().size();
                 objective++) {
             if (outcome.hasLabel(objective)) {
-                outcomes.addLabel(schema.objectives().get(objective), outcome.isPositive(objective));
+                outcomes.addLabel(schema.objectives().get(objective), outcome.getLabel(objective));
             }
         }
+        for (int objective = 0; objective < outcome.details().weights().length(); objective++) {
+            outcomes.addWeight(schema.objectives().get(objective), (float)
+                    outcome.details().weights().get(objective));
+        }
+        outcomes.addLateFlag(outcome.details().late());
         String action =
                 outcome.hasAction() ? schema.getActionNames().get(outcome.actionIndex()) : EventOutcomes.NO_ACTION;
         outcomes.addSkipFlag(outcome.skip());

@@ -2,6 +2,7 @@ package dev.tuvalu.replay;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.ImmutableDoubleArray;
 import dev.tuvalu.api.ReplayGap;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.v1.Topology;
@@ -72,16 +73,8 @@ record ReplayIdentity(
 
     private static long getStripeKey(Event row, long offset, int userFeature) {
         return userFeature >= 0 && row.getIdCount(userFeature) == 1
-                ? row.getIds()[findFirstId(row, userFeature)]
+                ? row.getIds()[row.getIdStart(userFeature)]
                 : offset;
-    }
-
-    private static int findFirstId(Event row, int feature) {
-        int index = 0;
-        for (int earlierFeature = 0; earlierFeature < feature; earlierFeature++) {
-            index += row.getIdCount(earlierFeature);
-        }
-        return index;
     }
 
     private static String findSourceName(String prefix, int stripe) {
@@ -143,7 +136,7 @@ record ReplayIdentity(
                 hasher.putLong(history.getTimestampMicros(row));
             }
             for (int feature : featuresByName) {
-                int start = findFirstId(row, feature);
+                int start = row.getIdStart(feature);
                 hasher.putInt(row.getIdCount(feature));
                 for (int index = start; index < start + row.getIdCount(feature); index++) {
                     hasher.putLong(row.getIds()[index]);
@@ -157,6 +150,14 @@ record ReplayIdentity(
             }
             if (outcome.skip() != null) {
                 hasher.putBoolean(outcome.skip());
+            }
+            if (!outcome.details().isEmpty()) {
+                for (ImmutableDoubleArray values :
+                        List.of(outcome.details().labels(), outcome.details().weights())) {
+                    hasher.putInt(values.length());
+                    values.forEach(hasher::putDouble);
+                }
+                hasher.putBoolean(outcome.details().late());
             }
             return hasher.putFloat(outcome.weight()).hash().asBytes();
         }

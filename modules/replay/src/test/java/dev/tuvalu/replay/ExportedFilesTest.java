@@ -177,7 +177,7 @@ class ExportedFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"[1, 0]", "{1, 0}", "1", "['finish']", "{'finish': 0.5}"})
+    @ValueSource(strings = {"[1, 0]", "{1, 0}", "1", "['finish']", "{'finish': 1.5}"})
     void refusesUnreadableLabelsUnlessTheyAreIgnored(String labels) throws IOException {
         assertThatIOException()
                 .isThrownBy(() -> loadText(LABELS_ROW + labels))

@@ -117,7 +117,7 @@ class FeatureColumnsTest {
             a,NA,1,1,0,1 | --null
             ,,1,1,0,1 | (user): the value is missing
             a\uFFFD,,1,1,0,1 | is not valid UTF-8
-            a,,1,2,0,1 | (finish): "2" is not 0, 1
+            a,,1,2,0,1 | (finish): "2" is not false, true or a number from 0 to 1, because objectives.finish.max_value is not set
             a,,1,,,1 | neither an action nor a label
             a,,1,1,0,-1 | (weight): "-1" is not a number above 0
             a,,1,1,0,1e7 | (weight)

@@ -581,6 +581,7 @@ class FileReplayerTest {
                         .toList(),
                 actions,
                 List.of(),
+                Map.of(),
                 maxBatchEvents);
         return SortedEvents.loadFiles(files, schema, inputOptions);
     }

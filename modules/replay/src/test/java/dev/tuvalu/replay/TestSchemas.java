@@ -7,6 +7,7 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.dataset.EventSchema;
 import java.util.List;
+import java.util.Map;
 
 final class TestSchemas {
     private TestSchemas() {}
@@ -19,6 +20,7 @@ final class TestSchemas {
                         .toList(),
                 actionLabels,
                 List.of(),
+                Map.of(),
                 Limits.MAX_EVENTS);
     }
 

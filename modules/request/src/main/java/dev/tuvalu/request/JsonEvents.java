@@ -22,6 +22,7 @@ final class JsonEvents {
     // The event that is being read.
     private String action = EventOutcomes.NO_ACTION;
     private boolean hasLabel;
+    private boolean isLate;
     private float weight;
 
     /** {@code fieldNames} is the result of {@link #listFieldNames}. */
@@ -42,16 +43,21 @@ final class JsonEvents {
     /** Returns the features, then the other fields whose names no feature has. */
     static List<String> listFieldNames(Schema schema) {
         List<String> otherNames = schema.objectives().isEmpty()
-                ? List.of("action", "skip", "timestamp_ms", "weight")
-                : List.of("action", "labels", "skip", "timestamp_ms", "weight");
+                ? List.of("action", "late", "skip", "timestamp_ms", "weight")
+                : List.of("action", "labels", "late", "skip", "timestamp_ms", "weight", "weights");
         return JsonRequests.listFieldNames(schema.features(), otherNames);
     }
 
     void readEvent(JsonReader reader) throws IOException {
         action = EventOutcomes.NO_ACTION;
         hasLabel = false;
+        isLate = false;
         weight = 1;
         reader.readObject(fields, field -> readField(reader, field));
+        if (isLate && !hasLabel) {
+            throw OutcomeValidator.createLateError(reader.getPath());
+        }
+        outcomes.addLateFlag(isLate);
         OutcomeValidator.validateOutcome(outcomes.getEventCount(), !action.equals(EventOutcomes.NO_ACTION), hasLabel);
         try {
             outcomes.finishEvent(outcomes.addActionName(action), weight);
@@ -80,7 +86,12 @@ final class JsonEvents {
         switch (fieldNames.get(field)) {
             case "action" -> readAction(reader);
             case "labels" -> reader.readObject(labelFields, objective -> readLabel(reader, objective));
-            case "skip" -> outcomes.addSkipFlag(reader.readLabel());
+            case "skip" -> outcomes.addSkipFlag(reader.readFlag());
+            case "late" -> isLate = reader.readFlag();
+            case "weights" ->
+                reader.readObject(
+                        labelFields,
+                        objective -> outcomes.addWeight(schema.objectives().get(objective), reader.readWeight()));
             case "weight" -> weight = reader.readWeight();
             // The objects of event files have a timestamp, but events train in order of arrival.
             default -> reader.skipScalar();
@@ -96,7 +107,8 @@ final class JsonEvents {
     }
 
     private void readLabel(JsonReader reader, int objective) throws IOException {
-        outcomes.addLabel(schema.objectives().get(objective), reader.readLabel());
+        String name = schema.objectives().get(objective);
+        outcomes.addLabel(name, reader.readLabel(name, schema.isAmount(objective)));
         hasLabel = true;
     }
 }

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.tuvalu.api.LabelColumns;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.TuvaluException;
@@ -195,15 +196,30 @@ public final class JsonReader {
         return id;
     }
 
-    boolean readLabel() throws IOException {
-        if (parser.currentToken().isBoolean()) {
-            return parser.getBooleanValue();
-        }
-        double label = parser.currentToken().isNumeric() ? parser.getDoubleValue() : Double.NaN;
-        if (label != 0 && label != 1) {
+    boolean readFlag() throws IOException {
+        float flag = readNumberOrBoolean();
+        if (!LabelColumns.isBinary(flag)) {
             throw createTypeError("0, 1, false or true");
         }
-        return label == 1;
+        return flag == 1;
+    }
+
+    float readLabel(String objective, boolean isAmount) throws IOException {
+        float label = readNumberOrBoolean();
+        if (!Limits.isValidLabel(label, isAmount)) {
+            throw createTypeError(Limits.describeLabelRange(objective, isAmount));
+        }
+        return label;
+    }
+
+    /** Returns NaN for any other token. */
+    private float readNumberOrBoolean() throws IOException {
+        return switch (parser.currentToken()) {
+            case VALUE_FALSE -> 0;
+            case VALUE_TRUE -> 1;
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> parser.getFloatValue();
+            default -> Float.NaN;
+        };
     }
 
     float readWeight() throws IOException {

@@ -6,20 +6,26 @@ import static dev.tuvalu.api.ErrorMessages.quoteValue;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.EventOutcomes;
+import dev.tuvalu.api.LabelColumns;
 import dev.tuvalu.api.Limits;
+import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.LabelColumn;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.data.Schema;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 
 /**
- * Checks the actions, labels, weights and skip flags of a batch. Thread-safe.
+ * Checks the actions, labels, weights and flags of a batch. Thread-safe.
  *
  * @param actionNames absent if any name passes
  */
-record OutcomeValidator(List<String> objectives, Optional<Set<String>> actionNames) {
+record OutcomeValidator(Schema schema, Optional<Set<String>> actionNames) {
+    private static final String OPTIONAL_CODES = "0, 1, or 2 to omit it";
+
     void validateOutcomes(SendEventsRequest request, int eventCount) {
         var hasLabel = new boolean[eventCount];
         var seenObjectives = new HashSet<String>();
@@ -31,19 +37,20 @@ record OutcomeValidator(List<String> objectives, Optional<Set<String>> actionNam
             validateLabels(labels, hasLabel);
         }
         validateActions(request.getActionNamesList(), request.getActions(), hasLabel);
-        if (!request.getSkips().isEmpty()) {
-            validateBinaryValues("skips", "skip", request.getSkips(), eventCount);
-        }
-        if (request.getWeightsCount() > 0) {
-            validateLength("weights", request.getWeightsCount(), eventCount);
-        }
-        for (int event = 0; event < request.getWeightsCount(); event++) {
-            if (!Limits.isValidWeight(request.getWeights(event))) {
-                throw createInvalidArgument(
-                        "events[" + event + "].weight",
-                        "is %s; expected %s".formatted(request.getWeights(event), Limits.WEIGHT_RANGE));
+        validateCodes("skips", "skip", request.getSkips(), eventCount, EventOutcomes.OMITTED_LABEL, OPTIONAL_CODES);
+        validateCodes("late", "late", request.getLate(), eventCount, 1, "0 or 1");
+        for (int event = 0; event < request.getLate().size(); event++) {
+            if (request.getLate().byteAt(event) == 1 && !hasLabel[event]) {
+                throw createLateError("events[" + event + "]");
             }
         }
+        validateWeights("weights", "weight", request.getWeightsCount(), request::getWeights, eventCount);
+    }
+
+    /** An action would not tell which labels its earlier event had as 0. */
+    static TuvaluException createLateError(String eventPath) {
+        return createInvalidArgument(
+                eventPath, "is late and has no label; expected labels of model.objectives, and no action");
     }
 
     void validateAction(String action, String fieldName) {
@@ -68,24 +75,70 @@ record OutcomeValidator(List<String> objectives, Optional<Set<String>> actionNam
     /** Marks the events that have a label of this objective in {@code hasLabel}. */
     private void validateLabels(LabelColumn labels, boolean[] hasLabel) {
         String objective = labels.getObjective();
-        if (!objectives.contains(objective)) {
+        if (!schema.objectives().contains(objective)) {
             throw createInvalidArgument(
-                    "labels", quoteValue(objective) + " is not one of model.objectives, which is " + objectives);
+                    "labels",
+                    quoteValue(objective) + " is not one of model.objectives, which is " + schema.objectives());
         }
-        validateBinaryValues("labels." + objective, "labels." + objective, labels.getValues(), hasLabel.length);
-        for (int event = 0; event < hasLabel.length; event++) {
-            hasLabel[event] |= labels.getValues().byteAt(event) != EventOutcomes.OMITTED_LABEL;
+        int eventCount = hasLabel.length;
+        String name = "labels." + objective;
+        validateLength(name, LabelColumns.countEvents(labels), eventCount);
+        if (labels.getNumbersCount() == 0) {
+            validateCodes(name, name, labels.getValues(), eventCount, EventOutcomes.OMITTED_LABEL, OPTIONAL_CODES);
+        } else {
+            validateLength(name + ".numbers", labels.getNumbersCount(), eventCount);
+            validateCodes(name, name, labels.getValues(), eventCount, LabelColumns.NUMERIC_LABEL, "0 to 3");
+            validateNumbers(labels);
+        }
+        validateWeights(
+                name + ".weights", "weights." + objective, labels.getWeightsCount(), labels::getWeights, eventCount);
+        for (int event = 0; event < eventCount; event++) {
+            hasLabel[event] |= LabelColumns.hasLabel(labels, event);
         }
     }
 
-    private static void validateBinaryValues(String columnName, String fieldName, ByteString values, int eventCount) {
-        validateLength(columnName, values.size(), eventCount);
-        for (int event = 0; event < eventCount; event++) {
-            int value = Byte.toUnsignedInt(values.byteAt(event));
-            if (value > EventOutcomes.OMITTED_LABEL) {
+    private void validateNumbers(LabelColumn labels) {
+        String objective = labels.getObjective();
+        boolean isAmount = schema.maxValues().containsKey(objective);
+        for (int event = 0; event < labels.getNumbersCount(); event++) {
+            if (LabelColumns.hasLabel(labels, event)
+                    && !Limits.isValidLabel(LabelColumns.getLabel(labels, event), isAmount)) {
+                throw createInvalidArgument(
+                        "events[%d].labels.%s".formatted(event, objective),
+                        "is %s; expected %s"
+                                .formatted(labels.getNumbers(event), Limits.describeLabelRange(objective, isAmount)));
+            }
+        }
+    }
+
+    /** The column may be empty. */
+    private static void validateWeights(
+            String columnName, String fieldName, int count, IntToDoubleFunction getWeight, int eventCount) {
+        if (count > 0) {
+            validateLength(columnName, count, eventCount);
+        }
+        for (int event = 0; event < count; event++) {
+            var weight = (float) getWeight.applyAsDouble(event);
+            if (!Limits.isValidWeight(weight)) {
                 throw createInvalidArgument(
                         "events[%d].%s".formatted(event, fieldName),
-                        "is %d; expected 0, 1, or 2 to omit it".formatted(value));
+                        "is %s; expected %s".formatted(weight, Limits.WEIGHT_RANGE));
+            }
+        }
+    }
+
+    /** The column may be empty. */
+    private static void validateCodes(
+            String columnName, String fieldName, ByteString codes, int eventCount, int maxCode, String expectedCodes) {
+        if (!codes.isEmpty()) {
+            validateLength(columnName, codes.size(), eventCount);
+        }
+        for (int event = 0; event < codes.size(); event++) {
+            int code = Byte.toUnsignedInt(codes.byteAt(event));
+            if (code > maxCode) {
+                throw createInvalidArgument(
+                        "events[%d].%s".formatted(event, fieldName),
+                        "is %d; expected %s".formatted(code, expectedCodes));
             }
         }
     }
@@ -94,7 +147,7 @@ record OutcomeValidator(List<String> objectives, Optional<Set<String>> actionNam
         if (!actions.isEmpty() || !names.isEmpty()) {
             RequestValidator.validateCount("action_names", names.size(), Limits.MAX_ACTION_NAMES);
         }
-        int noActionIndex = objectives.isEmpty() ? -1 : names.indexOf(EventOutcomes.NO_ACTION);
+        int noActionIndex = schema.objectives().isEmpty() ? -1 : names.indexOf(EventOutcomes.NO_ACTION);
         var isValidated = new boolean[names.size()];
         for (int event = 0; event < hasLabel.length; event++) {
             int nameIndex = actions.isEmpty() ? noActionIndex : Byte.toUnsignedInt(actions.byteAt(event));

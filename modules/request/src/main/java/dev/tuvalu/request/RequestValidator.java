@@ -49,7 +49,7 @@ public final class RequestValidator {
         this.schema = schema;
         limits = RequestLimits.fromSchema(schema);
         columnValidator = new ColumnValidator(schema);
-        outcomeValidator = new OutcomeValidator(schema.objectives(), actionNames);
+        outcomeValidator = new OutcomeValidator(schema, actionNames);
     }
 
     public void validateEvents(SendEventsRequest request) {

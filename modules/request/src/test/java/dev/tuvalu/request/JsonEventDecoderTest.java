@@ -25,7 +25,8 @@ class JsonEventDecoderTest {
             model { features = [user, author, tags], objectives = [finish, like] }
             features { user.id_type = string, author.optional = true, tags.max_ids = 2 }
             """)));
-    private static final String LABELED = "{'user': 'tuva', 'tags': [4, 9], 'labels': {'like': 1}, 'weight': 2.5}";
+    private static final String LABELED =
+            "{'user': 'tuva', 'tags': [4, 9], 'labels': {'like': 0.5}, 'weight': 2.5, 'late': 0}";
     private static final String SKIPPED = "{'user': 'ola', 'author': 3, 'tags': [], 'action': 'skip'}";
 
     private final JsonEventDecoder decoder =
@@ -41,6 +42,8 @@ class JsonEventDecoderTest {
             {'user': 'a', 'labels': {'finish': 1}, 'tags': [1, 2, 3]}      | max_ids
             {'user': 'a', 'tags': [1], 'action': 'like', 'skip': 'yes'}    | expected 0, 1, false or true
             {'user': 'a', 'skip': true, 'tags': [1], 'action': 'liked'}    | is not one of
+            {'user': 'a', 'tags': [1], 'late': true, 'action': 'like'}     | is late and has no label
+            {'labels': {'like': 0.5}, 'weights': {'like': 2}, 'late': 1}   | user: the field is required
             {'tags': [1], 'action': 'like'}                                | user: the field is required
             {'user': 'a', 'tags': [1], 'action': 'like'} {}                | data after the JSON object
             """)

@@ -113,13 +113,13 @@ public final class ReplicaService implements ScoringService {
                 .setReplica(context.name());
         if (includePredictions) {
             for (int index = 0; index < candidateCount; index++) {
-                response.addPredictions(values[0][index]);
+                response.addPredictions(values[0][index] * schema.getMaxValue(0));
             }
             response.addAllObjectivePredictions(listObjectiveValues(values, candidateCount));
         }
         reaction.demoteCandidates(read.getRows(), values, candidateCount);
         for (int index = 0; index < candidateCount; index++) {
-            response.addScores(values[0][index]);
+            response.addScores(values[0][index] * schema.getMaxValue(0));
         }
         return response.addAllObjectiveScores(listObjectiveValues(values, candidateCount))
                 .build();
@@ -131,7 +131,7 @@ public final class ReplicaService implements ScoringService {
             var message = ObjectiveScores.newBuilder()
                     .setObjective(schema.objectives().get(objective));
             for (int index = 0; index < candidateCount; index++) {
-                message.addScores(values[objective][index]);
+                message.addScores(values[objective][index] * schema.getMaxValue(objective));
             }
             messages.add(message.build());
         }

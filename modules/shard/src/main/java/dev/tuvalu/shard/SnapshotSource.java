@@ -45,6 +45,7 @@ public final class SnapshotSource {
             "model",
             "features",
             "feature_defaults",
+            "objectives",
             "actions",
             "cluster.shards",
             "cluster.partitions",

@@ -52,7 +52,8 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, i
         if (random.nextInt(3) == 0) {
             spec = spec.withOverrides(
                     "model.features=[history,user,clip,tags,duration]",
-                    "model.objectives=[finish,like,share]",
+                    "model.objectives=[watch,like,share]",
+                    "objectives.watch={max_value=60,skip_below=20}",
                     "features.history={side=request,table=clip,max_ids=6}",
                     "features.user.optional=true",
                     "features.tags={id_type=string,max_ids=3}",

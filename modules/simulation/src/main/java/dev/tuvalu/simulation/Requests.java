@@ -101,12 +101,24 @@ public final class Requests {
             List<String> objectives = schema.objectives().stream()
                     .filter(_ -> random.nextBoolean())
                     .toList();
-            objectives.forEach(objective -> outcomes.addLabel(objective, random.nextBoolean()));
+            for (String objective : objectives) {
+                outcomes.addLabel(objective, drawLabel(objective));
+                outcomes.addWeight(objective, random.nextInt(1, 3));
+            }
+            outcomes.addLateFlag(!objectives.isEmpty() && random.nextInt(8) == 0);
             outcomes.finishEvent(
                     outcomes.addActionName(objectives.isEmpty() ? "skip" : EventOutcomes.NO_ACTION),
                     random.nextInt(1, 4));
         }
         return outcomes.buildRequest().build();
+    }
+
+    /** Some amounts exceed their {@code max_value}, and some other labels are fractions. */
+    private float drawLabel(String objective) {
+        Float maxValue = schema.maxValues().get(objective);
+        return maxValue == null
+                ? Math.clamp(random.nextFloat(-3, 4), 0, 1)
+                : random.nextFloat() * random.nextFloat(2 * maxValue);
     }
 
     private Column.Builder drawColumn(Schema.Feature feature, int valueCount) {

@@ -41,6 +41,7 @@ public final class RestorePlan {
             checkEqual(key, snapshotConfig.getInt(key), clusterConfig.getInt(key));
         }
         checkEqual("model.objectives", source.objectives(), target.objectives());
+        checkEqual("objectives.*.max_value", source.maxValues(), target.maxValues());
         this.targetFeatures =
                 source.features().stream().mapToInt(this::findTargetFeature).toArray();
     }

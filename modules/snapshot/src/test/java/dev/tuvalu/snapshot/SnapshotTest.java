@@ -128,6 +128,17 @@ class SnapshotTest {
                 .hasMessageContaining(expectedText);
     }
 
+    @Test
+    void refusesAClusterWithAnotherUnitOfLabels() {
+        Config cluster =
+                ConfigFactory.parseString("model.objectives = [watch]").withFallback(ConfigFactory.defaultReference());
+        Config snapshot =
+                ConfigFactory.parseString("objectives.watch.max_value = 300").withFallback(cluster);
+
+        assertThatThrownBy(() -> new RestorePlan(snapshot, cluster))
+                .hasMessage("objectives.*.max_value is {watch=300.0} in the snapshot, but {} in the cluster");
+    }
+
     private long writeSnapshot(Function<SnapshotPartRequest, SnapshotPart> readPart) throws IOException {
         return SnapshotWriter.writeSnapshot(directory, new ReadOnlyModel(SHARD_COUNT, readPart), false);
     }

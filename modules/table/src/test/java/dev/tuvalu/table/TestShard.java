@@ -49,6 +49,7 @@ public final class TestShard implements AutoCloseable {
                 ImmutableList.of(createFeature("clip", 0, SHORT_TTL_MILLIS), createFeature("user", 1, LONG_TTL_MILLIS)),
                 ImmutableList.of(),
                 ImmutableSortedMap.of(),
+                ImmutableSortedMap.of(),
                 dimension,
                 1,
                 1);

@@ -60,6 +60,7 @@ public final class SharedSettings {
             new Rule("ingest\\.retry_horizon", ValueType.DURATION, Role.INGEST),
             new Rule("features\\..+\\.ttl", ValueType.DURATION, Role.TRAINER),
             new Rule("(features|model)\\..+|table\\.(max_rows|update_encoding)", ValueType.OTHER, Role.TRAINER),
+            new Rule("objectives\\..+\\.skip_below", ValueType.OTHER, Role.TRAINER),
             new Rule("serving\\.max_lag", ValueType.DURATION, Role.TRAINER, Role.REPLICA),
             new Rule("serving\\.copies", ValueType.OTHER, Role.COORDINATOR, Role.REPLICA));
 
@@ -118,7 +119,7 @@ public final class SharedSettings {
 
     /**
      * Replaces the role's shared values by the cluster's, those of ingest nodes, which every role publishes in topologies and
-     * snapshots, the {@link #HEARTBEAT_KEYS} and the {@link #REACTION_KEYS}. An action or a feature's key that the cluster lacks is removed.
+     * snapshots, the {@link #HEARTBEAT_KEYS} and the {@link #REACTION_KEYS}. An action, or a feature's or objective's key, that the cluster lacks is removed.
      * Any other key that it lacks comes from a later release, and keeps the node's value.
      */
     static Config applyValues(Config ownConfig, Role role, Map<String, String> clusterValues) {
@@ -137,7 +138,7 @@ public final class SharedSettings {
                     .withFallback(config);
         }
         for (String key : difference.entriesOnlyOnLeft().keySet()) {
-            if (key.startsWith("actions.") || key.startsWith("features.")) {
+            if (key.startsWith("actions.") || key.startsWith("features.") || key.startsWith("objectives.")) {
                 config = config.withoutPath(key);
             }
         }

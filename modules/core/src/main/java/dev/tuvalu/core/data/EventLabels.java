@@ -3,10 +3,13 @@ package dev.tuvalu.core.data;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.core.proto.StoredBatch;
-import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 
-/** A growable list of the labels and weights of events. In a mask, bit {@code i} stands for objective {@code i}. */
+/**
+ * A growable list of the labels and weights of events. A label is from 0 to 1, so an amount has been divided by its {@code max_value}. In a mask,
+ * bit {@code i} stands for objective {@code i}.
+ */
 public final class EventLabels {
     private byte[] positiveMasks = new byte[0];
     private byte[] omittedMasks = new byte[0];
@@ -14,7 +17,17 @@ public final class EventLabels {
     private byte[] actionKinds = new byte[0];
     private byte[] skipFlags = new byte[0];
     private long[] appendTimes = new long[0];
+    /** Where present, a value replaces the bit of {@link #positiveMasks}. */
+    private final ObjectiveValues fractions = new ObjectiveValues();
+
+    private final ObjectiveValues weightFactors = new ObjectiveValues();
+    private final BitSet lateEvents = new BitSet();
     private int size;
+
+    /** Converts a label in its objective's unit to the range 0 to 1. */
+    public static float normalizeLabel(float label, float maxValue) {
+        return label < maxValue ? label / maxValue : 1;
+    }
 
     /** Adds an event of weight 1 in which no objective is omitted, and only the first can be positive. */
     public void add(boolean positive) {
@@ -41,6 +54,10 @@ public final class EventLabels {
         System.arraycopy(source.actionKinds, 0, actionKinds, 0, size);
         System.arraycopy(source.skipFlags, 0, skipFlags, 0, size);
         System.arraycopy(source.appendTimes, 0, appendTimes, 0, size);
+        fractions.copyFrom(source.fractions);
+        weightFactors.copyFrom(source.weightFactors);
+        lateEvents.clear();
+        lateEvents.or(source.lateEvents);
     }
 
     void addRange(StoredBatch batch, int fromIndex, int toIndex) {
@@ -53,11 +70,12 @@ public final class EventLabels {
         if (batch.getWeights().isEmpty()) {
             Arrays.fill(weights, size, size + count, 1);
         } else {
-            batch.getWeights()
-                    .asReadOnlyByteBuffer()
-                    .order(ByteOrder.LITTLE_ENDIAN)
-                    .asFloatBuffer()
-                    .get(fromIndex, weights, size, count);
+            ObjectiveValues.copyFloats(batch.getWeights(), fromIndex, weights, size, count);
+        }
+        fractions.setRange(size, batch.getFractionsList(), fromIndex, count);
+        weightFactors.setRange(size, batch.getObjectiveWeightsList(), fromIndex, count);
+        for (int index = 0; index < count && !batch.getLate().isEmpty(); index++) {
+            lateEvents.set(size + index, batch.getLate().byteAt(fromIndex + index) == 1);
         }
         Arrays.fill(appendTimes, size, size + count, batch.getAppendTime());
         size += count;
@@ -74,6 +92,9 @@ public final class EventLabels {
 
     public void clear() {
         size = 0;
+        fractions.clear();
+        weightFactors.clear();
+        lateEvents.clear();
     }
 
     public int getSize() {
@@ -84,13 +105,48 @@ public final class EventLabels {
         return (omittedMasks[event] >> objective & 1) == 0;
     }
 
-    /** Returns 1 for a positive label, and 0 for a negative or omitted one. */
-    public int getLabel(int event, int objective) {
-        return positiveMasks[event] >> objective & 1;
+    /** Requires {@link #hasLabel}. */
+    public float getLabel(int event, int objective) {
+        return fractions.getValue(event, objective, positiveMasks[event] >> objective & 1);
     }
 
-    public float getWeight(int event) {
-        return weights[event];
+    /** Takes a result of {@link #normalizeLabel}. */
+    public void setLabel(int event, int objective, float label) {
+        omittedMasks[event] &= (byte) ~(1 << objective);
+        fractions.setValue(event, objective, label);
+    }
+
+    public void omitLabels(int event) {
+        omittedMasks[event] = -1;
+    }
+
+    public float getWeight(int event, int objective) {
+        return weights[event] * weightFactors.getValue(event, objective, 1);
+    }
+
+    /** Multiplies the event's weight for one objective. */
+    public void setWeightFactor(int event, int objective, float factor) {
+        weightFactors.setValue(event, objective, factor);
+    }
+
+    /** Returns whether the event's labels are added to the zeros of an earlier event. */
+    public boolean isLate(int event) {
+        return lateEvents.get(event);
+    }
+
+    public void markAsLate(int event) {
+        lateEvents.set(event);
+    }
+
+    /** Returns the objectives whose label is at least their element of {@code thresholds}, each of which is above 0 and at most 1. */
+    int computePositiveMask(int event, float[] thresholds) {
+        int mask = positiveMasks[event] & 0xFF;
+        for (int objective = 0; fractions.getObjectiveMask() >> objective != 0; objective++) {
+            mask = getLabel(event, objective) >= thresholds[objective]
+                    ? mask | 1 << objective
+                    : mask & ~(1 << objective);
+        }
+        return mask;
     }
 
     public ActionKind getActionKind(int event) {
@@ -115,8 +171,11 @@ public final class EventLabels {
         return appendTimes[event];
     }
 
-    /** Returns whether any weight differs from 1. */
+    /** Returns whether any event can count with a weight other than 1. A late one counts with 0. */
     public boolean hasWeights() {
+        if (weightFactors.getObjectiveMask() != 0 || !lateEvents.isEmpty()) {
+            return true;
+        }
         for (int event = 0; event < size; event++) {
             if (weights[event] != 1) {
                 return true;

@@ -1,6 +1,7 @@
 package dev.tuvalu.core.data;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
 import com.typesafe.config.Config;
@@ -16,10 +17,12 @@ import java.util.List;
  * cluster.
  *
  * @param objectives the names of the predicted probabilities; empty for the single objective that actions train
+ * @param maxValues by name, for each objective whose label is an amount
  */
 public record Schema(
         ImmutableList<Feature> features,
         ImmutableList<String> objectives,
+        ImmutableMap<String, Float> maxValues,
         ImmutableSortedMap<String, Boolean> actionLabels,
         int dimension,
         int shardCount,
@@ -92,6 +95,7 @@ public record Schema(
                                 feature.getMaxIds()))
                         .collect(ImmutableList.toImmutableList()),
                 ImmutableList.copyOf(topology.getObjectivesList()),
+                ImmutableMap.copyOf(topology.getMaxValuesMap()),
                 ImmutableSortedMap.copyOf(topology.getActionLabelsMap()),
                 topology.getDimension(),
                 topology.getShardCount(),
@@ -137,6 +141,16 @@ public record Schema(
         return Math.max(1, objectives.size());
     }
 
+    /** Returns whether the objective's label is an amount, such as seconds, rather than a probability. */
+    public boolean isAmount(int objective) {
+        return !maxValues.isEmpty() && maxValues.containsKey(objectives.get(objective));
+    }
+
+    /** Returns the label that the model represents as 1, and so the factor from its probabilities to the label's unit. */
+    public float getMaxValue(int objective) {
+        return maxValues.isEmpty() ? 1 : maxValues.getOrDefault(objectives.get(objective), 1f);
+    }
+
     /** Returns the number of a row's weights minus one. A row is its embedding followed by one bias per objective. */
     public int getTableDimension() {
         return dimension + getObjectiveCount() - 1;
@@ -157,6 +171,7 @@ public record Schema(
                 .setShardCount(shardCount)
                 .setDimension(dimension)
                 .putAllActionLabels(actionLabels)
+                .putAllMaxValues(maxValues)
                 .addAllObjectives(objectives);
         for (Feature feature : features) {
             String table = getFeature(feature.table()).name();

@@ -63,6 +63,7 @@ public final class SchemaParser {
         return new Schema(
                 features,
                 parseObjectives(config, featureNames),
+                ObjectiveKeys.readMaxValues(config),
                 parseActionLabels(config),
                 readInteger(config, "model.dimension", MAX_DIMENSION),
                 readInteger(config, "cluster.shards", MAX_SHARD_COUNT),

@@ -47,9 +47,9 @@ class EventBatchRangeTest {
         return IntStream.range(0, events.getSize())
                 .<List<?>>mapToObj(event -> List.of(
                         listIds(events, event),
-                        labels.getLabel(event, 0),
+                        (int) labels.getLabel(event, 0),
                         labels.hasLabel(event, 0),
-                        labels.getWeight(event)))
+                        labels.getWeight(event, 0)))
                 .toList();
     }
 

@@ -1,7 +1,6 @@
 package dev.tuvalu.dataset.parser;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.primitives.Doubles;
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
 
@@ -48,16 +47,25 @@ public final class DecimalNumbers {
 
     /** Returns the nearest double of a decimal number. */
     static double parseFiniteNumber(String text) {
+        double number = parseNumber(text);
+        if (!Double.isFinite(number)) {
+            throw new IllegalArgumentException("is not a finite number");
+        }
+        return number;
+    }
+
+    /** Returns NaN unless {@code text} is a decimal number. */
+    static double parseNumber(String text) {
         long shortInteger = parseShortInteger(text);
         if (shortInteger >= 0) {
             return (double) shortInteger;
         }
-        // The library also accepts Java's literals, such as 0x1p3 and 2d.
-        Double number = DECIMAL_CHARACTERS.matchesAllOf(text) ? Doubles.tryParse(text) : null;
-        if (number == null || !Double.isFinite(number)) {
-            throw new IllegalArgumentException("is not a finite number");
+        try {
+            // The JDK also accepts Java's literals, such as 0x1p3 and 2d.
+            return DECIMAL_CHARACTERS.matchesAllOf(text) ? Double.parseDouble(text) : Double.NaN;
+        } catch (NumberFormatException _) {
+            return Double.NaN;
         }
-        return number;
     }
 
     public static boolean isNumber(String text) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import dev.tuvalu.dataset.reader.Columns;
+import dev.tuvalu.dataset.reader.ObjectiveColumns;
 import dev.tuvalu.dataset.reader.RecordReader;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses labels, and the text to which a writer converts the object {@link Columns#LABELS}. An
+ * Parses labels, and the text to which a writer converts the object of an {@link ObjectiveColumns}. An
  * {@link IllegalArgumentException} completes a sentence about the value.
  */
 final class LabelsParser {
@@ -24,33 +25,43 @@ final class LabelsParser {
     private static final Splitter TOKENS =
             Splitter.onPattern("[-=]>|[\\[\\]{}()'\":=,;|]").trimResults().omitEmptyStrings();
 
-    private static final String REMEDY = "--column labels= ignores the column";
-
     private LabelsParser() {}
 
-    /** Returns null if {@code text} is not a label. */
+    /** Returns null if {@code text} is not a binary label. */
     static @Nullable Boolean findLabel(String text) {
         return BINARY_LABELS.get(Columns.normalizeName(text));
     }
 
-    /** Returns each named objective's label by column, or the empty string for a null. */
-    static Map<Integer, String> parseObject(String text, Columns columns) {
-        Map<Integer, String> labels = new HashMap<>();
+    /** Returns the value of a binary label or of a decimal number, or else NaN. */
+    static float parseLabel(String text) {
+        float number = parseNumber(text);
+        Boolean label = Float.isNaN(number) ? findLabel(text) : null;
+        return label == null ? number : label ? 1 : 0;
+    }
+
+    /** Returns NaN unless {@code text} is a decimal number. The result is never -0. */
+    static float parseNumber(String text) {
+        return (float) DecimalNumbers.parseNumber(text) + 0f;
+    }
+
+    /** Returns the text of each named objective's value by column, or the empty string for a null. */
+    static Map<Integer, String> parseObject(String text, ObjectiveColumns object, Columns columns) {
+        Map<Integer, String> values = new HashMap<>();
         List<String> tokens = TOKENS.splitToList(text);
         for (int index = 0; index < tokens.size(); index++) {
-            int column = columns.findLabelColumn(tokens.get(index));
+            int column = object.findFieldColumn(tokens.get(index), columns);
             if (column >= 0) {
                 String value = index + 1 < tokens.size() ? tokens.get(index + 1) : "";
                 boolean isNull = IdParser.NULL_MARKERS.contains(value);
                 checkArgument(
-                        (isNull || findLabel(value) != null) && !labels.containsKey(column),
-                        "does not give %s exactly one of 0, 1, false, true and null; %s",
+                        (isNull || !Float.isNaN(parseLabel(value))) && !values.containsKey(column),
+                        "does not give %s exactly one number, false, true or null; --column %s= ignores the column",
                         tokens.get(index),
-                        REMEDY);
-                labels.put(column, isNull ? "" : value);
+                        object.objectName());
+                values.put(column, isNull ? "" : value);
             }
         }
-        return labels;
+        return values;
     }
 
     /** Refuses text that may hold labels without their objectives' names, such as [1, 0]. */
@@ -61,8 +72,7 @@ final class LabelsParser {
                 .toList();
         checkArgument(
                 !text.contains(RecordReader.NESTED_VALUE)
-                        && (values.isEmpty() || values.stream().anyMatch(value -> findLabel(value) == null)),
-                "does not name the objectives of its labels; write a column per objective, or an object; %s",
-                REMEDY);
+                        && (values.isEmpty() || values.stream().anyMatch(value -> Float.isNaN(parseLabel(value)))),
+                "does not name the objectives of its labels; write a column per objective, or an object; --column labels= ignores the column");
     }
 }

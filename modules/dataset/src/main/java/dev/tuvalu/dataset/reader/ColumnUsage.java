@@ -134,7 +134,7 @@ final class ColumnUsage {
 
     private void compareFiles(FileColumns file, FileColumns other) throws IOException {
         List<String> absentNames = Sets.difference(other.usedNames(), file.usedNames()).stream()
-                .filter(name -> columns.findColumn(name) != columns.getLabelsObjectColumn())
+                .filter(name -> columns.findObject(columns.findColumn(name)) == null)
                 .toList();
         if (absentNames.isEmpty()) {
             return;

@@ -17,12 +17,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The distinct columns that are read from every file. A column is referenced by its index here, not in a file. */
 public final class Columns {
-    /** The object or struct that can hold the objectives' columns. */
-    public static final String LABELS = "labels";
-
     private static final int MAX_LISTED_NAMES = 30;
 
     private final List<String> names = new ArrayList<>();
@@ -31,18 +29,12 @@ public final class Columns {
     /** Every file must have at least one of these, unless the list is empty. */
     private final List<String> alternativeNames = new ArrayList<>();
 
-    /** By objective, in the schema's order. */
-    private final Map<String, Integer> labelColumns = new LinkedHashMap<>();
+    private final List<ObjectiveColumns> objects = new ArrayList<>();
 
     private final Set<Integer> numericColumns = new HashSet<>();
 
     /** The columns whose values are in the names of the current file's directories. */
     private Set<String> partitionNames = Set.of();
-
-    private int weightColumn = -1;
-
-    /** -1 unless {@link #LABELS} is read. */
-    private int labelsObjectColumn = -1;
 
     /** Column and action names match in any letter case, and with spaces in place of underscores. */
     public static String normalizeName(String name) {
@@ -81,26 +73,20 @@ public final class Columns {
         return findColumn(name);
     }
 
-    public void addLabelColumn(String objective, int column) {
-        labelColumns.put(objective, column);
+    /** Makes the readers take the fields of the object, if that is read, as the values of their columns. */
+    public void addObject(ObjectiveColumns object) {
+        if (object.objectColumn() >= 0) {
+            objects.add(object);
+        }
     }
 
-    /** Returns the column of the objective that a field of {@link #LABELS} names, or -1. */
-    public int findLabelColumn(String fieldName) {
-        int column = labelColumns.getOrDefault(normalizeName(fieldName), findColumn(fieldName));
-        return labelColumns.containsValue(column) ? column : -1;
-    }
-
-    public void setLabelsObjectColumn(int column) {
-        labelsObjectColumn = column;
-    }
-
-    public int getLabelsObjectColumn() {
-        return labelsObjectColumn;
-    }
-
-    public Map<String, Integer> getLabelColumns() {
-        return labelColumns;
+    /** Returns the object of {@code column}, or null if it is an ordinary column. */
+    @Nullable
+    ObjectiveColumns findObject(int column) {
+        return objects.stream()
+                .filter(object -> object.objectColumn() == column)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Lets the next file lack the columns of {@code partitions}, and returns their values by column. */
@@ -140,17 +126,14 @@ public final class Columns {
         return new InvalidRowException(record.describeLocation(column) + " (" + getName(column) + "): " + problem);
     }
 
+    /** Marks the column of a weight or of a feature's number. */
     public void markAsNumeric(int column) {
         numericColumns.add(column);
     }
 
-    public void setWeightColumn(int column) {
-        weightColumn = column;
-    }
-
     /** Returns the text of a floating-point NaN. In pandas it is a missing value, but as a weight or a feature's number it is an error. */
     String formatNan(int column) {
-        return column == weightColumn || numericColumns.contains(column) ? "NaN" : "";
+        return numericColumns.contains(column) ? "NaN" : "";
     }
 
     int getCount() {
@@ -166,14 +149,17 @@ public final class Columns {
         return names.indexOf(resolveName(name));
     }
 
-    /** A flattened object has the column labels.NAME for the objective NAME. */
+    /** A flattened object has a column such as labels.NAME for the objective NAME. */
     private String resolveName(String name) {
         String normalizedName = normalizeName(name);
-        if (labelsObjectColumn < 0 || !normalizedName.startsWith(LABELS + ".") || names.contains(normalizedName)) {
-            return normalizedName;
+        for (ObjectiveColumns object : objects) {
+            String prefix = object.objectName() + ".";
+            if (normalizedName.startsWith(prefix) && !names.contains(normalizedName)) {
+                int column = object.columnsByObjective().getOrDefault(normalizedName.substring(prefix.length()), -1);
+                return column < 0 ? normalizedName : names.get(column);
+            }
         }
-        Integer column = labelColumns.get(normalizedName.substring(LABELS.length() + 1));
-        return column == null ? normalizedName : names.get(column);
+        return normalizedName;
     }
 
     List<String> findMissingNames(List<String> header) {

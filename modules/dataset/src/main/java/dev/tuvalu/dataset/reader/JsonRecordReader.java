@@ -172,10 +172,9 @@ final class JsonRecordReader implements RecordReader {
         for (keyCount = 0; parser.nextToken() == JsonToken.FIELD_NAME; keyCount++) {
             String key = parser.currentName();
             int column = findColumn(key);
-            if (parser.nextToken() == JsonToken.START_OBJECT
-                    && column >= 0
-                    && column == columns.getLabelsObjectColumn()) {
-                readLabels();
+            ObjectiveColumns object = parser.nextToken() == JsonToken.START_OBJECT ? columns.findObject(column) : null;
+            if (object != null) {
+                readFields(object);
             } else if (column >= 0) {
                 readValue(column);
             }
@@ -187,11 +186,11 @@ final class JsonRecordReader implements RecordReader {
         }
     }
 
-    private void readLabels() throws IOException {
+    private void readFields(ObjectiveColumns object) throws IOException {
         for (String objective = parser.nextFieldName(); objective != null; objective = parser.nextFieldName()) {
             parser.nextToken();
-            int column = columns.findLabelColumn(objective);
-            // Like a column, a label that the schema does not name is ignored.
+            int column = object.findFieldColumn(objective, columns);
+            // Like a column, a field that the schema does not name is ignored.
             if (column >= 0) {
                 readValue(column);
             }

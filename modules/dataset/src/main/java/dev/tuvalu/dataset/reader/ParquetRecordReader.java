@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
@@ -18,12 +19,11 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the selected columns of a Parquet file, and formats each value as the text that a CSV file would have. */
@@ -38,11 +38,8 @@ final class ParquetRecordReader implements RecordReader {
     /** Null for an absent optional column. */
     private final @Nullable SchemaNode[] nodes;
 
-    /** The columns that are fields of the struct {@link Columns#LABELS}. */
-    private final BitSet nestedColumns = new BitSet();
-
-    /** The file's name for that struct, or the empty string if it has none. */
-    private String labelsStructName = "";
+    /** For each column that is a field of an object's struct, the file's name for that struct. */
+    private final Map<Integer, String> structNamesByColumn = new HashMap<>();
 
     private final RowReader rows;
     private final @Nullable String[] values;
@@ -55,27 +52,30 @@ final class ParquetRecordReader implements RecordReader {
         this.file = file;
         List<SchemaNode> rootNodes = file.getFileSchema().getRootNode().children();
         List<SchemaNode> fileNodes = new ArrayList<>(rootNodes);
+        List<String> names = new ArrayList<>(Lists.transform(rootNodes, SchemaNode::name));
         for (SchemaNode node : rootNodes) {
-            if (node instanceof SchemaNode.GroupNode group
-                    && group.isStruct()
-                    && isLabelsObject(columns.findColumn(group.name()))) {
-                labelsStructName = group.name();
-                group.children().stream()
-                        .filter(child -> columns.getLabelColumns().containsValue(columns.findColumn(child.name())))
-                        .forEach(fileNodes::add);
+            ObjectiveColumns object = columns.findObject(columns.findColumn(node.name()));
+            if (object != null && node instanceof SchemaNode.GroupNode group && group.isStruct()) {
+                for (SchemaNode child : group.children()) {
+                    int column = object.findFieldColumn(child.name(), columns);
+                    if (column >= 0) {
+                        structNamesByColumn.put(column, group.name());
+                        fileNodes.add(child);
+                        names.add(columns.getName(column));
+                    }
+                }
             }
         }
-        columnNames = fileNodes.stream().map(SchemaNode::name).toList();
+        columnNames = List.copyOf(names);
         int[] positions = columns.findPositions(columnNames, path + ": the schema");
         nodes = new SchemaNode[positions.length];
         values = new String[positions.length];
         for (int column = 0; column < positions.length; column++) {
             nodes[column] = positions[column] < 0 ? null : fileNodes.get(positions[column]);
-            nestedColumns.set(column, positions[column] >= rootNodes.size());
         }
-        String[] usedNames = Arrays.stream(positions)
-                .filter(position -> position >= 0)
-                .mapToObj(position -> position < rootNodes.size() ? columnNames.get(position) : labelsStructName)
+        String[] usedNames = IntStream.range(0, positions.length)
+                .filter(column -> positions[column] >= 0)
+                .mapToObj(column -> structNamesByColumn.getOrDefault(column, columnNames.get(positions[column])))
                 .distinct()
                 .toArray(String[]::new);
         try {
@@ -119,7 +119,7 @@ final class ParquetRecordReader implements RecordReader {
                 SchemaNode node = nodes[column];
                 values[column] = node == null ? null : formatValue(node, column);
                 if (node instanceof SchemaNode.GroupNode group
-                        && !nestedColumns.get(column)
+                        && !structNamesByColumn.containsKey(column)
                         && group.isList()
                         && group.getListElement() instanceof SchemaNode.PrimitiveNode element
                         && !rows.isNull(node.name())) {
@@ -164,13 +164,14 @@ final class ParquetRecordReader implements RecordReader {
     }
 
     private String formatValue(SchemaNode node, int column) {
-        StructAccessor parent = nestedColumns.get(column) ? rows.getStruct(labelsStructName) : rows;
+        String structName = structNamesByColumn.get(column);
+        StructAccessor parent = structName == null ? rows : rows.getStruct(structName);
         if (parent == null || parent.isNull(node.name())) {
             return "";
         }
-        if (node instanceof SchemaNode.GroupNode group && isLabelsObject(column) && !group.isList()) {
+        if (node instanceof SchemaNode.GroupNode group && columns.findObject(column) != null && !group.isList()) {
             // The fields of a struct are columns of their own.
-            return group.isStruct() ? "" : formatLabelsMap(group);
+            return group.isStruct() ? "" : formatMap(group);
         }
         if (!(node instanceof SchemaNode.PrimitiveNode primitive)) {
             return NESTED_VALUE;
@@ -184,11 +185,7 @@ final class ParquetRecordReader implements RecordReader {
                 : formatPrimitive(primitive, value);
     }
 
-    private boolean isLabelsObject(int column) {
-        return column >= 0 && column == columns.getLabelsObjectColumn();
-    }
-
-    private String formatLabelsMap(SchemaNode.GroupNode group) {
+    private String formatMap(SchemaNode.GroupNode group) {
         if (!group.isMap()
                 || !(group.getMapKey() instanceof SchemaNode.PrimitiveNode keyNode)
                 || !(group.getMapValue() instanceof SchemaNode.PrimitiveNode valueNode)) {

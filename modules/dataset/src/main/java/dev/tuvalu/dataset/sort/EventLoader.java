@@ -1,5 +1,6 @@
 package dev.tuvalu.dataset.sort;
 
+import dev.tuvalu.api.LabelColumns;
 import dev.tuvalu.dataset.Event;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.EventTimestamp;
@@ -40,7 +41,18 @@ final class EventLoader {
         private int negativeMask;
         private long featureMask;
 
+        private long lateCount;
         private String firstLocation = "";
+
+        /** A label other than 0 and 1 counts as both. */
+        void addOutcome(Event.Outcome outcome) {
+            positiveMask |= outcome.positiveMask() & ~outcome.omittedMask();
+            negativeMask |= ~(outcome.positiveMask() | outcome.omittedMask());
+            for (int objective = 0; objective < outcome.details().labels().length(); objective++) {
+                negativeMask |= LabelColumns.isBinary(outcome.getLabel(objective)) ? 0 : 1 << objective;
+            }
+            lateCount += outcome.details().late() ? 1 : 0;
+        }
     }
 
     EventLoader(EventSchema schema, InputOptions options, EventSorter sorter) {
@@ -69,9 +81,7 @@ final class EventLoader {
             return;
         }
         Tally tally = event.hasTimestamp() ? timedEvents : untimedEvents;
-        tally.positiveMask |= event.getOutcome().positiveMask();
-        tally.negativeMask |=
-                ~(event.getOutcome().positiveMask() | event.getOutcome().omittedMask());
+        tally.addOutcome(event.getOutcome());
         for (int feature = 0; feature < schema.features().size(); feature++) {
             tally.featureMask |= Math.min(1L, event.getIdCount(feature)) << feature;
         }
@@ -112,7 +122,11 @@ final class EventLoader {
             describeConstantColumns(events);
         }
         return new SortedEvents.Summary(
-                events.count, rowCount - events.count, hasTimestamps ? unit : null, notices.formatLines());
+                events.count,
+                events.lateCount,
+                rowCount - events.count,
+                hasTimestamps ? unit : null,
+                notices.formatLines());
     }
 
     private void describeConstantColumns(Tally events) {

@@ -25,11 +25,16 @@ public final class SortedEvents implements Closeable {
     /**
      * The properties of the whole input.
      *
+     * @param lateCount the number of those events that are late
      * @param timestampUnit null if the events have no timestamps
      * @param notices what was omitted from the input or assumed about it, which the user must be shown
      */
     public record Summary(
-            long eventCount, long skippedCount, @Nullable TimestampUnit timestampUnit, List<String> notices) {}
+            long eventCount,
+            long lateCount,
+            long skippedCount,
+            @Nullable TimestampUnit timestampUnit,
+            List<String> notices) {}
 
     @FunctionalInterface
     public interface EventConsumer {

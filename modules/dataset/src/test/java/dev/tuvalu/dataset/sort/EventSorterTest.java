@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.collect.Streams;
+import com.google.common.primitives.ImmutableDoubleArray;
 import dev.tuvalu.dataset.Event;
 import dev.tuvalu.dataset.EventTimestamp;
+import dev.tuvalu.dataset.OutcomeDetails;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,7 +46,13 @@ class EventSorterTest {
                                 129,
                                 2,
                                 row % 3 == 0 ? 0.5f : 1,
-                                row % 5 < 3 ? null : row % 5 == 3)));
+                                row % 5 < 3 ? null : row % 5 == 3,
+                                row % 7 < 4
+                                        ? OutcomeDetails.NONE
+                                        : new OutcomeDetails(
+                                                ImmutableDoubleArray.of(0.25, row),
+                                                ImmutableDoubleArray.copyOf(new double[row % 2]),
+                                                row % 7 == 4))));
                 sorter.addEvent(events.getLast());
             }
             sorter.finishInput();

@@ -213,7 +213,7 @@ class SortedEventsTest {
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> readEvents(selectColumns(Map.of("usr", "user")), file))
-                .withMessageContainingAll("\"usr\"", "[user, clip, action, timestamp_ms, weight, skip]");
+                .withMessageContainingAll("\"usr\"", "[user, clip, action, timestamp_ms, weight, skip, late]");
         assertThatIOException()
                 .isThrownBy(() -> readEvents(selectColumns(Map.of("timestamp_ms", "at")), file))
                 .withMessageContaining("lacks the columns [at]");

@@ -33,9 +33,10 @@ public record RequestMemory(Schema schema) {
                         .sum());
         maxIdCount = Math.min(maxIdCount, Math.max(limits.maxIds(), limits.maxRowIds()));
         long idBytes = schema.hasStringIds() ? 3 + Limits.MAX_STRING_ID_BYTES : Byte.BYTES + Long.BYTES;
-        // An unpacked element of id_counts has up to 3 bytes, a weight 5, and a skip flag 1.
+        // An unpacked element of id_counts has up to 3 bytes, a weight or a label's number 5, and a flag or a label's
+        // value 1.
         long valueBytes =
-                3L * schema.getFeatureCount() + 6 + schema.objectives().size();
+                3L * schema.getFeatureCount() + 8 + 11L * schema.objectives().size();
         return (int) Math.min(
                 Limits.MAX_REQUEST_BYTES,
                 maxIdCount * idBytes

@@ -149,6 +149,9 @@ public record CommittedState(
                 .clearOmittedLabels()
                 .clearWeights()
                 .clearSkips()
+                .clearLate()
+                .clearFractions()
+                .clearObjectiveWeights()
                 .clearActionKinds()
                 .build();
     }

@@ -57,6 +57,7 @@ public final class BackwardPass {
         LabelWeights weights = network.getLabelWeights().mergeWith(denseGradient.getLabelWeights());
         boolean isWeighted = labels.hasWeights();
         for (int objective = 0; objective < losses.length; objective++) {
+            losses[objective].setPastLabels(network, objective);
             isWeighted |= losses[objective].setMeanWeights(
                     weights.getMeanWeight(objective, 0), weights.getMeanWeight(objective, 1));
         }
@@ -91,7 +92,7 @@ public final class BackwardPass {
     /** Adds the gradient of the layers and scales for the block of the latest {@link #propagateErrors}. */
     public void addDenseGradient(DenseNetwork network, int count) {
         for (int objective = 0; objective < losses.length; objective++) {
-            scaleGradients.addGradients(network, objective, losses[objective], count);
+            scaleGradients.addGradients(network, objective, losses[objective].selectForScales(count), count);
         }
         layerGradients.addGradients(losses, count);
     }

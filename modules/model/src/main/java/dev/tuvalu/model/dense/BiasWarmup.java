@@ -96,6 +96,7 @@ public final class BiasWarmup {
                 && gradient.getTotalCurvature(gradient.getShape().getGlobalBiasGroup(objective)) > 0
                 && (step.getEventCount(objective, 0) > 0
                         || step.getEventCount(objective, 1) <= MAX_POSITIVES_WITHOUT_NEGATIVE)
+                && step.getLateLabels().getCount(objective) <= step.getEventCount(objective, 0)
                 && (hasBothLabels(past, step, gradient.getShape())
                         || (negatives + step.getEventCount(objective, 0) >= MIN_NEGATIVES_WITHOUT_POSITIVE
                                 && 2 * gradient.getNarrowEventCount() < gradient.getEventCount()));
@@ -104,7 +105,8 @@ public final class BiasWarmup {
     /** Returns the change of the objective's bias, which is finite for any gradient values. */
     static float computeChange(DenseNetwork network, DenseGradient gradient, int objective) {
         ModelShape shape = gradient.getShape();
-        double negatives = gradient.getLabelWeights().getEventCount(objective, 0);
+        double negatives = gradient.getLabelWeights().getEventCount(objective, 0)
+                - gradient.getLabelWeights().getLateLabels().getCount(objective);
         double positives = gradient.getLabelWeights().getEventCount(objective, 1);
         double eventCount = negatives + positives;
         double error = gradient.getValues()[shape.getGlobalBiasOffset(objective)];

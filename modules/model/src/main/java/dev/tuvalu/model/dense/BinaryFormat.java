@@ -7,7 +7,7 @@ import java.nio.ByteOrder;
 
 /** The framing that the dense formats share: an int32 format version, then a little-endian body of known size. */
 final class BinaryFormat {
-    static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
 
     private BinaryFormat() {}
 

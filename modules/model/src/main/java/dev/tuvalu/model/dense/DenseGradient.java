@@ -13,7 +13,7 @@ import java.util.Arrays;
  * {@link ModelShape} has a total curvature, and a <i>limiting</i> curvature, which determines the length of its step: an
  * estimate of the curvature in the direction in which it moves.
  *
- * <p>Format, little-endian: int32 version (4), {@link LabelWeights}, int64 event count, a bfloat16 gradient per
+ * <p>Format, little-endian: int32 version (5), {@link LabelWeights}, int64 event count, a bfloat16 gradient per
  * parameter, then float32 values: each group's total curvature, each group's limiting curvature, each objective's global bias times its
  * curvature, the number of narrow events, and the sum of the events' weights. Zero events are encoded as zero bytes.
  */
@@ -71,7 +71,7 @@ public final class DenseGradient {
         }
         BinaryFormat.readVersion(NAME, encoded);
         ByteBuffer body = BinaryFormat.openMessage(NAME, encoded, getBodyBytes());
-        labelWeights.addEncoded(body);
+        labelWeights.addEncoded(body, BinaryFormat.FORMAT_VERSION);
         eventCount += body.getLong();
         var encodedValues = new byte[values.length * Short.BYTES];
         body.get(encodedValues);

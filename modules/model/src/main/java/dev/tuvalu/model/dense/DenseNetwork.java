@@ -16,9 +16,9 @@ import java.util.Random;
  * weights, global bias and scales. It also takes the {@link LabelWeights} of past events and the {@link EmbeddingSeeds}
  * to the workers; scores do not depend on them.
  *
- * <p>Format, little-endian: int32 version (4), int32 feature count, int32 dimension, int32 hidden unit count, int32
+ * <p>Format, little-endian: int32 version (5), int32 feature count, int32 dimension, int32 hidden unit count, int32
  * objective count, the label weights, a uint8 seed per feature, then the float32 parameters in the order of {@link
- * ModelShape}. Version 3 lacks the seeds, and has the initial ones. Version 2 also lacks the label weights. Version 1 has
+ * ModelShape}. Version 4 lacks {@link LateLabels}. Version 3 also lacks the seeds, and has the initial ones. Version 2 also lacks the label weights. Version 1 has
  * one objective, and also lacks that count and the scales; with full scales it gives the same scores as before.
  */
 public final class DenseNetwork {
@@ -91,7 +91,7 @@ public final class DenseNetwork {
         var shape = new ModelShape(schema, settings);
         int version = BinaryFormat.readVersion(NAME, encoded);
         boolean hasScales = version > 1;
-        int labelWeightBytes = version > 2 ? LabelWeights.getEncodedBytes(shape.objectiveCount()) : 0;
+        int labelWeightBytes = version > 2 ? LabelWeights.getEncodedBytes(shape.objectiveCount(), version) : 0;
         int seedBytes = version > 3 ? shape.featureCount() : 0;
         var parameters = new float[shape.getParameterCount()];
         if (!hasScales) {
@@ -107,7 +107,7 @@ public final class DenseNetwork {
         }
         var labelWeights = new LabelWeights(shape.objectiveCount());
         if (labelWeightBytes > 0) {
-            labelWeights.addEncoded(body);
+            labelWeights.addEncoded(body, version);
         }
         ByteString seeds = seedBytes > 0
                 ? ByteString.copyFrom(body, seedBytes)

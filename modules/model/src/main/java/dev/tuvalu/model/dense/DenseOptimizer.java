@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * Computes one step of the dense network, as a pure function of committed state and the step's gradients.
  *
- * <p>State format, little-endian: int32 version (2 to 4), then the float32 evidence of each group of {@link ModelShape}.
+ * <p>State format, little-endian: int32 version (2 to 5), then the float32 evidence of each group of {@link ModelShape}.
  * Version 1 lacks the groups of the scales. The state of the initial network is empty.
  */
 public final class DenseOptimizer {

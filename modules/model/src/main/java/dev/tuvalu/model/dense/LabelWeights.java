@@ -5,9 +5,11 @@ import java.nio.ByteBuffer;
 
 /**
  * The weight sum and the event count of each label of each objective, from which {@link LossDerivatives} takes the mean
- * weights and {@link BiasWarmup} the base rates.
+ * weights and {@link BiasWarmup} the base rates. A fractional label counts in part for both labels. A late one counts as positive, and
+ * its earlier event remains among the negatives, so that no sum can fall below 0.
  *
- * <p>Format: for each objective and the labels 0 and 1, the float32 weight sum and the float32 event count.
+ * <p>Format: for each objective and the labels 0 and 1, the float32 weight sum and the float32 event count. From version 5,
+ * {@link LateLabels} follows.
  */
 public final class LabelWeights {
     /** The number of a label's events over which its mean weight is estimated. */
@@ -16,26 +18,42 @@ public final class LabelWeights {
     // By 2 * objective + label.
     private final double[] weightSums;
     private final double[] eventCounts;
+    private final LateLabels lateLabels;
 
     public LabelWeights(int objectiveCount) {
         weightSums = new double[2 * objectiveCount];
         eventCounts = new double[2 * objectiveCount];
+        lateLabels = new LateLabels(objectiveCount);
+    }
+
+    static int getEncodedBytes(int objectiveCount, int version) {
+        return 4 * objectiveCount * Float.BYTES
+                + (version >= LateLabels.FIRST_VERSION ? LateLabels.getEncodedBytes(objectiveCount) : 0);
     }
 
     static int getEncodedBytes(int objectiveCount) {
-        return 4 * objectiveCount * Float.BYTES;
+        return getEncodedBytes(objectiveCount, BinaryFormat.FORMAT_VERSION);
     }
 
     void addEvents(EventLabels labels) {
         for (int objective = 0; objective < weightSums.length / 2; objective++) {
             for (int event = 0; event < labels.getSize(); event++) {
                 if (labels.hasLabel(event, objective)) {
-                    int index = 2 * objective + labels.getLabel(event, objective);
-                    weightSums[index] += labels.getWeight(event);
-                    eventCounts[index]++;
+                    double label = labels.getLabel(event, objective);
+                    double weight = labels.getWeight(event, objective);
+                    addShare(2 * objective + 1, label, weight);
+                    lateLabels.addLabel(objective, label, weight, labels.isLate(event));
+                    if (!labels.isLate(event)) {
+                        addShare(2 * objective, 1 - label, weight);
+                    }
                 }
             }
         }
+    }
+
+    private void addShare(int index, double share, double weight) {
+        weightSums[index] += share * weight;
+        eventCounts[index] += share;
     }
 
     /** Returns the sums after the events of {@code later}, with exponential decay. */
@@ -43,6 +61,9 @@ public final class LabelWeights {
         var merged = new LabelWeights(weightSums.length / 2);
         for (int index = 0; index < weightSums.length; index++) {
             double divisor = 1 + later.eventCounts[index] / MEMORY_EVENTS;
+            if (index % 2 == 1) {
+                merged.lateLabels.setMergedSums(index / 2, lateLabels, later.lateLabels, divisor);
+            }
             // Rounded as in the encoding, so that a decoded network trains exactly as the original.
             merged.weightSums[index] = (float) ((weightSums[index] + later.weightSums[index]) / divisor);
             merged.eventCounts[index] = (float) ((eventCounts[index] + later.eventCounts[index]) / divisor);
@@ -61,21 +82,38 @@ public final class LabelWeights {
         return eventCounts[2 * objective + label];
     }
 
+    LateLabels getLateLabels() {
+        return lateLabels;
+    }
+
+    /** Returns the part of the positive labels' weight that arrived late. */
+    double getLateShare(int objective) {
+        double positiveWeight = weightSums[2 * objective + 1];
+        return positiveWeight > 0 ? Math.min(1, lateLabels.getWeightSum(objective) / positiveWeight) : 0;
+    }
+
     ByteBuffer encodeTo(ByteBuffer target) {
         for (int index = 0; index < weightSums.length; index++) {
             target.putFloat((float) weightSums[index]).putFloat((float) eventCounts[index]);
         }
-        return target;
+        return lateLabels.encodeTo(target);
     }
 
-    void addEncoded(ByteBuffer source) {
+    void addEncoded(ByteBuffer source, int version) {
         for (int index = 0; index < weightSums.length; index++) {
             weightSums[index] += readSum(source);
             eventCounts[index] += readSum(source);
         }
+        if (version >= LateLabels.FIRST_VERSION) {
+            lateLabels.addEncoded(source);
+        } else {
+            for (int objective = 0; objective < weightSums.length / 2; objective++) {
+                lateLabels.addLabel(objective, getEventCount(objective, 1), 1, /* isLate= */ false);
+            }
+        }
     }
 
-    private static float readSum(ByteBuffer source) {
+    static float readSum(ByteBuffer source) {
         float sum = source.getFloat();
         if (!(sum >= 0 && Float.isFinite(sum))) {
             throw new IllegalArgumentException(

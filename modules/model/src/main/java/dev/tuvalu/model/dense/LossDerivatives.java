@@ -4,6 +4,7 @@ import static dev.tuvalu.model.dense.InputBlock.BLOCK_SIZE;
 
 import dev.tuvalu.core.data.EventLabels;
 import dev.tuvalu.model.math.VectorMath;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The derivatives of a block's weighted log loss by one objective's logits. They are 0 where the label is omitted.
@@ -12,8 +13,17 @@ import dev.tuvalu.model.math.VectorMath;
  * the predicted odds are divided by the ratio of the two means. For any means, that loss has the same minimum as the
  * weighted one. If weights depend only on the label, it is the unweighted loss with an offset on the logit. See
  * journal/event-weights.md.
+ *
+ * <p>A label {@code y} is a positive event with the share {@code y} and a negative one with the share {@code 1 - y}. A late label moves the
+ * share {@code y} of its earlier event from the negative to the positive label. See journal/labels.md.
  */
 final class LossDerivatives {
+    /**
+     * A late event adds no evidence. But a row's optimizer divides its evidence among the objectives by their shares of the step's
+     * curvature, so each objective gets this negligible fraction of an ordinary event's.
+     */
+    private static final float LATE_CURVATURE_FRACTION = 0x1p-10f;
+
     /** The first derivative of each event. */
     final float[] errors = new float[BLOCK_SIZE];
 
@@ -34,6 +44,18 @@ final class LossDerivatives {
     /** By label, 1 over its mean weight. */
     private final double[] weightFactors = {1, 1};
 
+    /** The error that each event would have with the label 0. */
+    private final float[] zeroLabelErrors = new float[BLOCK_SIZE];
+
+    private final boolean[] lateEvents = new boolean[BLOCK_SIZE];
+    private boolean hasLateEvent;
+    /** See {@link LateLabels#getScaleFactor}. */
+    private float lateFactor = 1;
+    /** The part of the positive labels that the scales count. */
+    private float countedShare = 1;
+
+    private @Nullable LossDerivatives scaleDerivatives;
+
     /** Returns whether a mean differs from 1. */
     boolean setMeanWeights(double negativeMean, double positiveMean) {
         weightFactors[0] = 1 / negativeMean;
@@ -41,21 +63,60 @@ final class LossDerivatives {
         return negativeMean != 1 || positiveMean != 1;
     }
 
+    /** Takes the labels of past events, for {@link #selectForScales}. */
+    void setPastLabels(DenseNetwork network, int objective) {
+        LabelWeights past = network.getLabelWeights();
+        lateFactor = (float) past.getLateLabels().getScaleFactor(objective, network.getGlobalBias(objective));
+        countedShare = (float) (1 - (1 - lateFactor) * past.getLateShare(objective));
+    }
+
     /** Reads the {@code count} events from index {@code first} of {@code probabilities} and {@code labels}. */
     void computeDerivatives(int objective, float[] probabilities, EventLabels labels, int first, int count) {
+        hasLateEvent = false;
         for (int event = 0; event < count; event++) {
-            int label = labels.getLabel(first + event, objective);
-            float weight = labels.hasLabel(first + event, objective)
-                    ? (float) (labels.getWeight(first + event) * weightFactors[label])
-                    : 0;
-            float probability = removeLabelWeights(probabilities[first + event]);
-            float error = probability - label;
+            int index = first + event;
+            float probability = removeLabelWeights(probabilities[index]);
+            float variance = probability * (1 - probability);
+            float label = labels.getLabel(index, objective);
+            double eventWeight = labels.hasLabel(index, objective) ? labels.getWeight(index, objective) : 0;
+            boolean isLate = labels.isLate(index);
+            var positiveWeight = (float) (eventWeight * label * weightFactors[1]);
+            var negativeWeight = (float) (eventWeight * ((isLate ? 0 : 1) - label) * weightFactors[0]);
+            float weight = isLate ? 0 : positiveWeight + negativeWeight;
+            float error = positiveWeight * (probability - 1) + negativeWeight * probability;
             weights[event] = weight;
-            errors[event] = weight * error;
-            exactCurvatures[event] = weight * probability * (1 - probability);
-            // A confident, wrong prediction has almost no curvature, and its Newton step would be unbounded.
-            curvatures[event] = weight * Math.max(probability * (1 - probability), Math.abs(error) / 4);
+            errors[event] = error;
+            exactCurvatures[event] = (isLate ? LATE_CURVATURE_FRACTION : weight) * variance;
+            // A confident, wrong prediction has almost no curvature, and its Newton step would be unbounded. A late
+            // event adds what
+            // that bound lacked in its earlier event.
+            curvatures[event] = isLate
+                    ? Math.max(0, positiveWeight * ((1 - probability) / 4 - variance))
+                    : Math.max(weight * variance, Math.abs(error) / 4);
+            lateEvents[event] = isLate;
+            hasLateEvent |= isLate;
+            zeroLabelErrors[event] = (float) (eventWeight * weightFactors[0]) * probability;
         }
+    }
+
+    /**
+     * Returns the derivatives from which the scales learn. They count late labels only in part, and lower every prediction by the part of the
+     * positive labels that is missing for that reason. Only the errors and the exact curvatures are set.
+     */
+    LossDerivatives selectForScales(int count) {
+        if (countedShare == 1 && !hasLateEvent) {
+            return this;
+        }
+        if (scaleDerivatives == null) {
+            scaleDerivatives = new LossDerivatives();
+        }
+        for (int event = 0; event < count; event++) {
+            scaleDerivatives.errors[event] = lateEvents[event]
+                    ? lateFactor * errors[event]
+                    : errors[event] - (1 - countedShare) * zeroLabelErrors[event];
+            scaleDerivatives.exactCurvatures[event] = countedShare * exactCurvatures[event];
+        }
+        return scaleDerivatives;
     }
 
     private float removeLabelWeights(float probability) {

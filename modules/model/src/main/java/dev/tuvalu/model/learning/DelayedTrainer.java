@@ -44,13 +44,18 @@ final class DelayedTrainer implements AutoCloseable {
         Arrays.setAll(steps, step -> new PendingStep(ArrayListMultimap.create(), new ArrayList<>()));
     }
 
-    /** Predicts a worker's batch and adds its gradients to the open step. */
-    void trainBatch(EventBatch events, PredictionRecorder recorder) {
+    /** Predicts a batch from the committed state, and learns nothing. */
+    void predictBatch(EventBatch events, PredictionRecorder recorder) {
         batch.prepareEvents(events);
         model.readRows(batch.getKeys(), batch.getRows());
         quantizer.quantizeRows(batch.getRows(), batch.getKeys().getSize());
         batch.computeGradients(model.getNetwork());
         batch.recordPredictions(recorder);
+    }
+
+    /** Predicts a worker's batch and adds its gradients to the open step. */
+    void trainBatch(EventBatch events, PredictionRecorder recorder) {
+        predictBatch(events, recorder);
         for (int shard = 0; shard < shardCount; shard++) {
             ByteString gradients = batch.encodeGradients(shard);
             if (!gradients.isEmpty()) {

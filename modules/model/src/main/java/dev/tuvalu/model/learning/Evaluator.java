@@ -31,6 +31,7 @@ public final class Evaluator implements AutoCloseable {
     private PredictionRecorder recorder = (_, _) -> {};
     private long step = Long.MIN_VALUE / 2;
     private long stepEventCount;
+    private boolean isLearning = true;
 
     /**
      * Reads the model's and the table's settings from {@code config}.
@@ -63,7 +64,7 @@ public final class Evaluator implements AutoCloseable {
      */
     public EventBatch startEvent(long timestampMillis) {
         long eventStep = Math.max(step, Math.floorDiv(timestampMillis, stepMillis));
-        if (eventStep > step || stepEventCount == MAX_EVENTS_PER_MILLI * stepMillis) {
+        if (isLearning && (eventStep > step || stepEventCount == MAX_EVENTS_PER_MILLI * stepMillis)) {
             flushEvents();
             trainer.advanceSteps(Math.max(1, eventStep - step));
             trainer.getModel().advanceClock(Math.min(eventStep - step, MAX_PAUSE_MILLIS / stepMillis) * stepMillis);
@@ -93,6 +94,13 @@ public final class Evaluator implements AutoCloseable {
         monitor = new QualityMonitor(objectiveCount);
     }
 
+    /** Commits the events so far. All later ones are predicted from that model, and the results cover only those. */
+    public void stopLearning() {
+        resetQuality();
+        trainer.advanceSteps(Long.MAX_VALUE);
+        isLearning = false;
+    }
+
     /** Frees the table's off-heap memory. */
     @Override
     public void close() {
@@ -101,10 +109,15 @@ public final class Evaluator implements AutoCloseable {
 
     private void flushEvents() {
         if (events.getSize() > 0) {
-            trainer.trainBatch(events, (probabilities, labels) -> {
+            PredictionRecorder recorders = (probabilities, labels) -> {
                 monitor.recordPredictions(probabilities, labels);
                 recorder.recordPredictions(probabilities, labels);
-            });
+            };
+            if (isLearning) {
+                trainer.trainBatch(events, recorders);
+            } else {
+                trainer.predictBatch(events, recorders);
+            }
             events.clear();
         }
     }

@@ -128,6 +128,7 @@ public final class LocalModel implements AutoCloseable {
                                 feature.maxIds()))
                         .collect(ImmutableList.toImmutableList()),
                 schema.objectives(),
+                schema.maxValues(),
                 schema.actionLabels(),
                 schema.dimension(),
                 schema.shardCount(),

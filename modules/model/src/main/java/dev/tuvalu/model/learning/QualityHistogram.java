@@ -1,13 +1,19 @@
 package dev.tuvalu.model.learning;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.tuvalu.api.LabelColumns;
 import dev.tuvalu.core.data.EventLabels;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Measures one objective's predictions against their labels in constant memory. Events count by their weight. Not thread-safe.
  *
  * <p>Predictions are counted in a histogram per label. A bin spans at most 1/512 of the distance from its predictions
  * to 0 or 1, whichever is nearer, and the AUC counts the pairs within one bin as ties.
+ *
+ * <p>A late label is no further event, but turns the 0 of an earlier one into its value. That event's prediction is unknown, and the late event's
+ * own is lower, because the model has learned the 0 meanwhile. So late labels are distributed over the bins as the immediate positive labels are.
  */
 final class QualityHistogram {
     private static final float MIN_PROBABILITY = 0x1p-20f;
@@ -17,12 +23,23 @@ final class QualityHistogram {
     /** Sixteen likelihoods of at least 2^-20 have a product within the range of a double, and share a logarithm. */
     private static final int EVENTS_PER_LOGARITHM = 16;
 
+    /** With fewer immediate positive labels, the late ones keep their own predictions. */
+    private static final int MIN_IMMEDIATE_POSITIVES = 30;
+
     private final long windowEvents;
-    /** The weight of each bin's negative events, then of its positive events. */
+    /** The weight of each bin's negative events, then of its positive events. A fractional label counts in part for both. */
     private final double[] counts = new double[2 * BIN_COUNT];
+    /** The same by the bin of the label, for the labels other than 0 and 1. Empty until one occurs. */
+    private double[] fractionCounts = new double[0];
+    /** The same for the late events, of which only the positive part is used. Empty until one occurs. */
+    private double[] lateCounts = new double[0];
 
     private double lossSum;
+    private double squaredErrorSum;
     private double predictionSum;
+    /** The unweighted sum of the labels that were not late. */
+    private double immediatePositives;
+
     private long eventCount;
     private long eventsSinceDecay;
 
@@ -34,10 +51,7 @@ final class QualityHistogram {
     /** Records the events that have a label for {@code objective}. */
     void recordPredictions(int objective, float[] probabilities, EventLabels labels) {
         if (eventsSinceDecay >= windowEvents) {
-            Arrays.setAll(counts, index -> counts[index] / 2);
-            lossSum /= 2;
-            predictionSum /= 2;
-            eventsSinceDecay = 0;
+            halveWeights();
         }
         for (int first = 0; first < labels.getSize(); first += EVENTS_PER_LOGARITHM) {
             double jointLikelihood = 1;
@@ -45,46 +59,121 @@ final class QualityHistogram {
                 if (!labels.hasLabel(event, objective)) {
                     continue;
                 }
-                int label = labels.getLabel(event, objective);
-                double weight = labels.getWeight(event);
-                float probability = Math.clamp(probabilities[event], MIN_PROBABILITY, 1 - MIN_PROBABILITY);
-                int bin = probability <= 0.5f ? findHalfBin(probability) : BIN_COUNT - 1 - findHalfBin(1 - probability);
-                counts[2 * bin + label] += weight;
-                predictionSum += weight * probability;
-                double likelihood = Math.abs(1.0 - label - probability);
-                if (weight == 1) {
-                    jointLikelihood *= likelihood;
-                } else {
-                    lossSum -= weight * StrictMath.log(likelihood);
+                float probability = clampProbability(probabilities[event]);
+                float label = labels.getLabel(event, objective);
+                double weight = labels.getWeight(event, objective);
+                if (!LabelColumns.isBinary(label)) {
+                    fractionCounts = addToBin(fractionCounts, clampProbability(label), label, weight);
                 }
-                eventCount++;
-                eventsSinceDecay++;
+                if (labels.isLate(event)) {
+                    lateCounts = addToBin(lateCounts, probability, label, weight);
+                    squaredErrorSum += weight * label * label;
+                } else {
+                    jointLikelihood *= addEvent(probability, label, weight);
+                }
             }
             lossSum -= StrictMath.log(jointLikelihood);
         }
     }
 
+    private void halveWeights() {
+        for (double[] values : List.of(counts, fractionCounts, lateCounts)) {
+            Arrays.setAll(values, index -> values[index] / 2);
+        }
+        lossSum /= 2;
+        squaredErrorSum /= 2;
+        predictionSum /= 2;
+        immediatePositives /= 2;
+        eventsSinceDecay = 0;
+    }
+
+    /** Returns a likelihood whose loss the caller must add, which is 1 if this method has added the loss. */
+    private double addEvent(float probability, float label, double weight) {
+        addToBin(counts, probability, label, weight);
+        predictionSum += weight * probability;
+        squaredErrorSum += weight * (label - probability) * (label - probability);
+        immediatePositives += label;
+        eventCount++;
+        eventsSinceDecay++;
+        if (weight == 1 && LabelColumns.isBinary(label)) {
+            return Math.abs(1.0 - label - probability);
+        }
+        lossSum -= weight
+                * ((label > 0 ? label * StrictMath.log(probability) : 0)
+                        + (label < 1 ? (1.0 - label) * StrictMath.log(1.0 - probability) : 0));
+        return 1;
+    }
+
     /** Returns the weighted results, with the number of all events ever recorded. */
     Quality getQuality() {
-        double negatives = 0;
-        double positives = 0;
-        double orderedPairs = 0;
+        boolean usesImmediateBins = immediatePositives >= MIN_IMMEDIATE_POSITIVES;
+        double[] lateBins = usesImmediateBins ? counts : lateCounts;
+        double latePositives = sumBins(lateCounts).getPositives();
+        double lateFactor = usesImmediateBins && latePositives > 0
+                ? latePositives / sumBins(counts).getPositives()
+                : 1;
+        double loss = lossSum;
+        double squaredError = squaredErrorSum;
+        var byPrediction = new PairOrder();
         for (int bin = 0; bin < BIN_COUNT; bin++) {
-            orderedPairs += counts[2 * bin + 1] * (negatives + counts[2 * bin] / 2);
-            negatives += counts[2 * bin];
-            positives += counts[2 * bin + 1];
+            double late = latePositives > 0 ? lateFactor * lateBins[2 * bin + 1] : 0;
+            byPrediction.addGroup(counts[2 * bin] - late, counts[2 * bin + 1] + late);
+            if (late > 0) {
+                double probability = computeBinCenter(bin);
+                loss -= late * StrictMath.log(probability / (1 - probability));
+                squaredError -= 2 * late * probability;
+            }
         }
-        double total = negatives + positives;
+        PairOrder fractions = sumBins(fractionCounts);
+        var byLabel = new PairOrder();
+        byLabel.addGroup(byPrediction.getNegatives() - fractions.getNegatives(), 0);
+        byLabel.addGroups(fractions);
+        byLabel.addGroup(0, byPrediction.getPositives() - fractions.getPositives());
+        // Late labels can outnumber the recorded zeros, such as after a restart.
+        double total = byPrediction.getNegatives() >= 0
+                ? byPrediction.getNegatives() + byPrediction.getPositives()
+                : Double.NaN;
         return new Quality(
                 eventCount,
-                orderedPairs / (negatives * positives),
-                lossSum / total,
+                byPrediction.computeAuc(byLabel),
+                loss / total,
+                Math.sqrt(squaredError / total),
                 predictionSum / total,
-                positives / total);
+                byPrediction.getPositives() / total);
+    }
+
+    private static PairOrder sumBins(double[] binCounts) {
+        var order = new PairOrder();
+        for (int index = 0; index < binCounts.length; index += 2) {
+            order.addGroup(binCounts[index], binCounts[index + 1]);
+        }
+        return order;
+    }
+
+    /** Returns {@code binCounts}, or a new array in place of an empty one. */
+    @CanIgnoreReturnValue
+    private static double[] addToBin(double[] binCounts, float probability, float label, double weight) {
+        double[] target = binCounts.length == 0 ? new double[2 * BIN_COUNT] : binCounts;
+        int bin = probability <= 0.5f ? findHalfBin(probability) : BIN_COUNT - 1 - findHalfBin(1 - probability);
+        target[2 * bin] += weight * (1.0 - label);
+        target[2 * bin + 1] += weight * label;
+        return target;
+    }
+
+    private static float clampProbability(float probability) {
+        return Math.clamp(probability, MIN_PROBABILITY, 1 - MIN_PROBABILITY);
     }
 
     private static int findHalfBin(float probability) {
         return (Float.floatToRawIntBits(probability) - Float.floatToRawIntBits(MIN_PROBABILITY))
                 >> DROPPED_MANTISSA_BITS;
+    }
+
+    private static double computeBinCenter(int bin) {
+        if (bin >= HALF_BIN_COUNT) {
+            return bin == HALF_BIN_COUNT ? 0.5 : 1 - computeBinCenter(BIN_COUNT - 1 - bin);
+        }
+        return Float.intBitsToFloat(
+                Float.floatToRawIntBits(MIN_PROBABILITY) + ((2 * bin + 1) << (DROPPED_MANTISSA_BITS - 1)));
     }
 }

@@ -3,6 +3,7 @@ package dev.tuvalu.model.skip;
 import dev.tuvalu.core.data.EventLabels;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.data.SwipeClassifier;
 import dev.tuvalu.core.data.SwipeKind;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.row.RowIndexes;
@@ -13,13 +14,13 @@ import java.util.Arrays;
 /** Lists the swipes of a worker's batch by the shards of their users. */
 public final class SwipeCollector {
     private final SkipFeatures features;
-    private final int approvalMask;
+    private final SwipeClassifier classifier;
     private final SwipeList[] swipesByShard;
     private final long[] tags;
 
     public SwipeCollector(Schema schema, ModelSettings settings) {
         features = new SkipFeatures(schema, settings);
-        approvalMask = SwipeKind.computeApprovalMask(schema.objectives());
+        classifier = new SwipeClassifier(schema, settings.skipThresholds());
         swipesByShard = new SwipeList[schema.shardCount()];
         Arrays.setAll(swipesByShard, _ -> new SwipeList());
         tags = new long[schema.getMaxIdsPerEvent()];
@@ -32,7 +33,7 @@ public final class SwipeCollector {
         }
         for (int event = 0; event < labels.getSize(); event++) {
             int user = features.findUser(rowIndexes, event);
-            SwipeKind kind = SwipeKind.classifyEvent(labels, event, approvalMask);
+            SwipeKind kind = classifier.classifyEvent(labels, event);
             if (user >= 0 && kind != SwipeKind.NO_SWIPE) {
                 int tagCount = kind == SwipeKind.OTHER_SWIPE ? 0 : computeTags(keys, rowIndexes, user, event);
                 swipesByShard[keys.getShard(user, swipesByShard.length)].addSwipe(

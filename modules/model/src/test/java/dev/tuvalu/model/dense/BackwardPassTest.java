@@ -36,6 +36,13 @@ class BackwardPassTest {
             Arrays.setAll(eventRows[event], feature -> model.drawRows(feature, ROW_COUNT, random));
             int omittedMask = random.nextInt(256) & ~1;
             labels.add(random.nextInt(256) & ~omittedMask, omittedMask, random.nextFloat(0.5f, 2));
+            if (event % 2 == 1) {
+                labels.setLabel(event, 0, random.nextFloat());
+                labels.setWeightFactor(event, 0, 1.5f);
+            }
+            if (event == 1 || event == 2) {
+                labels.markAsLate(event);
+            }
         }
         var denseGradient = new DenseGradient(model.schema(), model.settings());
         var rowGradients = new RowGradients(model.schema());
@@ -91,8 +98,11 @@ class BackwardPassTest {
             for (int objective = 0; objective < model.schema().getObjectiveCount(); objective++) {
                 if (labels.hasLabel(event, objective)) {
                     double probability = model.computeProbability(parameters, rowValues, eventRows[event], objective);
-                    loss -= labels.getWeight(event)
-                            * Math.log(labels.getLabel(event, objective) == 1 ? probability : 1 - probability);
+                    double label = labels.getLabel(event, objective);
+                    // A late event has the loss of its label, minus that of the label 0.
+                    double negativeShare = (labels.isLate(event) ? 0 : 1) - label;
+                    loss -= labels.getWeight(event, objective)
+                            * (label * Math.log(probability) + negativeShare * Math.log(1 - probability));
                 }
             }
         }

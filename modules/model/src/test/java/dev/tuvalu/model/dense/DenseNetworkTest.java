@@ -10,6 +10,7 @@ import dev.tuvalu.model.TestModel;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -27,11 +28,11 @@ class DenseNetworkTest {
     @Test
     void refusesNewerFormatVersion() {
         byte[] bytes = network.encode().toByteArray();
-        bytes[0] = 5;
+        bytes[0] = 6;
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> decodeNetwork(MODEL, ByteString.copyFrom(bytes)))
-                .withMessageContaining("format version 5");
+                .withMessageContaining("format version 6");
     }
 
     @Test
@@ -85,7 +86,7 @@ class DenseNetworkTest {
     void readsFormatVersion3WithTheFeatureIdsAsSeeds() {
         int seedOffset = 5 * Integer.BYTES + LabelWeights.getEncodedBytes(1);
         byte[] bytes = network.encode()
-                .substring(0, seedOffset)
+                .substring(0, seedOffset - LateLabels.getEncodedBytes(1))
                 .concat(network.encode().substring(seedOffset + 4))
                 .toByteArray();
         bytes[0] = 3;
@@ -94,6 +95,28 @@ class DenseNetworkTest {
 
         assertThat(decoded.getParameters()).isEqualTo(network.getParameters());
         assertThat(decoded.getEmbeddingSeeds().toByteArray()).containsExactly(0, 1, 2, 3);
+    }
+
+    @Test
+    void readsFormatVersion4WithOnlyImmediateLabels() {
+        ByteString encoded = new DenseOptimizer(MODEL.schema(), MODEL.settings())
+                .applyGradients(network, ByteString.EMPTY, Collections.nCopies(1000, encodeEvent(1, 2)))
+                .network()
+                .encode();
+        int lateOffset = 5 * Integer.BYTES + LabelWeights.getEncodedBytes(1, 4);
+        byte[] bytes = encoded.substring(0, lateOffset)
+                .concat(encoded.substring(lateOffset + LateLabels.getEncodedBytes(1)))
+                .toByteArray();
+        bytes[0] = 4;
+
+        DenseNetwork decoded = decodeNetwork(MODEL, ByteString.copyFrom(bytes));
+
+        assertThat(decoded.getParameters())
+                .isEqualTo(decodeNetwork(MODEL, encoded).getParameters());
+        assertThat(decoded.getLabelWeights().getMeanWeight(0, 1)).isEqualTo(2);
+        assertThat(decoded.getLabelWeights().getLateShare(0)).isZero();
+        assertThat(decoded.getLabelWeights().getLateLabels().getScaleFactor(0, -5))
+                .isEqualTo(0.5);
     }
 
     @Test

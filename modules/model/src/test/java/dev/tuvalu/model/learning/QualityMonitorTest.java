@@ -7,6 +7,7 @@ import dev.tuvalu.core.data.EventLabels;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QualityMonitorTest {
@@ -76,6 +77,61 @@ class QualityMonitorTest {
         assertThat(monitor.getQuality(1).auc()).isZero();
         assertThat(monitor.getQuality(1).eventCount()).isEqualTo(2);
         assertThat(monitor.getQuality(1).positiveRate()).isEqualTo(0.25);
+    }
+
+    @Test
+    void countsAPairOfFractionsByTheirDifference() {
+        var labels = new EventLabels();
+        for (float label : new float[] {0, 0.5f, 0.25f, 1}) {
+            labels.add(false);
+            labels.setLabel(labels.getSize() - 1, 0, label);
+        }
+        var monitor = new QualityMonitor(1);
+
+        monitor.recordPredictions(new float[][] {{0.125f, 0.25f, 0.5f, 0.75f}}, labels);
+
+        // The differences sum to 3.25, and one pair with 0.25 is in the wrong order.
+        assertThat(monitor.getQuality(0).auc()).isCloseTo(3 / 3.25, within(1e-9));
+        assertThat(monitor.getQuality(0).rmse()).isCloseTo(Math.sqrt((0.015625 + 3 * 0.0625) / 4), within(1e-9));
+    }
+
+    @ParameterizedTest(name = "late share {0}, late predictions times {1}")
+    @CsvSource({"0.78, 0.7", "1, 1"})
+    void measuresLateLabelsAsThoseOfTheirEarlierEvents(double lateShare, float predictionFactor) {
+        var random = new Random(1);
+        var expected = new QualityMonitor(1);
+        var actual = new QualityMonitor(1);
+        for (int event = 0; event < 100_000; event++) {
+            float probability = random.nextFloat(0.05f, 0.7f);
+            boolean positive = random.nextFloat() < probability;
+            boolean isLate = positive && random.nextDouble() < lateShare;
+            recordPredictions(expected, new float[] {probability}, new byte[] {(byte) (positive ? 1 : 0)});
+            var labels = new EventLabels();
+            labels.add(positive && !isLate);
+            if (isLate) {
+                labels.add(true);
+                labels.markAsLate(1);
+            }
+            actual.recordPredictions(new float[][] {{probability, predictionFactor * probability}}, labels);
+        }
+
+        assertThat(actual.getQuality(0))
+                .usingRecursiveComparison()
+                .withEqualsForType((first, second) -> Math.abs(first - second) < 0.006, Double.class)
+                .isEqualTo(expected.getQuality(0));
+    }
+
+    @Test
+    void hasNoResultsFromLateLabelsAlone() {
+        var labels = new EventLabels();
+        labels.add(true);
+        labels.markAsLate(0);
+        var monitor = new QualityMonitor(1);
+
+        monitor.recordPredictions(new float[][] {{0.5f}}, labels);
+
+        assertThat(monitor.getQuality(0))
+                .isEqualTo(new Quality(0, Double.NaN, Double.NaN, Double.NaN, Double.NaN, Double.NaN));
     }
 
     private static void recordPredictions(QualityMonitor monitor, float[] probabilities, byte[] labelValues) {

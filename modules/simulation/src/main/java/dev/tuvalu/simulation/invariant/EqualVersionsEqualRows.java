@@ -29,6 +29,7 @@ import dev.tuvalu.simulation.history.RowValue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Every row, prediction and score equals that of the reference copy at the reported versions. So all copies agree, expired rows
@@ -133,8 +134,10 @@ final class EqualVersionsEqualRows implements Invariant {
             float[][] expectedValues,
             int candidateCount,
             ObservedRead read) {
-        List<List<Float>> expected = Arrays.stream(expectedValues)
-                .map(values -> Floats.asList(values).subList(0, candidateCount))
+        List<List<Float>> expected = IntStream.range(0, expectedValues.length)
+                .mapToObj(objective -> Lists.transform(
+                        Floats.asList(expectedValues[objective]).subList(0, candidateCount),
+                        value -> value * schema.getMaxValue(objective)))
                 .toList();
         verify(
                 firstValues.equals(expected.getFirst()),

@@ -29,7 +29,8 @@ public final class QualityMetrics {
         registerGauge(registry, "tuvalu.model.auc", "AUC", Quality::auc);
         registerGauge(registry, "tuvalu.model.log.loss", "Log loss", Quality::logLoss);
         registerGauge(registry, "tuvalu.model.mean.prediction", "Mean prediction", Quality::meanPrediction);
-        registerGauge(registry, "tuvalu.model.positive.ratio", "Share of positive labels", Quality::positiveRate);
+        registerGauge(registry, "tuvalu.model.positive.ratio", "Mean label", Quality::positiveRate);
+        registerGauge(registry, "tuvalu.model.rmse", "Root mean squared error", Quality::rmse);
     }
 
     /** Called when the node has no worker left, and so can no longer learn of a restore. */

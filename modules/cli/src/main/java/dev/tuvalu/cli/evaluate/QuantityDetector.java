@@ -1,4 +1,4 @@
-package dev.tuvalu.cli;
+package dev.tuvalu.cli.evaluate;
 
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;

@@ -1,4 +1,4 @@
-package dev.tuvalu.cli;
+package dev.tuvalu.cli.evaluate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
