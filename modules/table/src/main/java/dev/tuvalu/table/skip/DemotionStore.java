@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Before the writer changes any record of a step, it links their old values to a chain. A reader takes the chain's end before it
  * reads its rows, and corrects its record from the later links. Only readers keep earlier links reachable. A reader waits only
- * while the writer changes a record of the same segment.
+ * while the writer changes a record of a segment with the same lock.
  */
 public final class DemotionStore {
     public static final long[] NO_DEMOTIONS = {};
 
     /** Few users have more demotions. */
     private static final int MIN_WIDTH = 2;
+/** More locks would not stay in the writer's cache. */
+private static final int MAX_LOCKS = 32;
 
     private static final class Link {
         final long version;
@@ -61,14 +63,11 @@ public final class DemotionStore {
         }
     }
 
-    private final RecordMap[] segments;
+    private final RecordMaps segments;
     private final StampedLock[] locks;
     private final RecordPrefetcher prefetcher;
     private final WordList oldRecords = new WordList();
     private final long[] record = new long[SkipHistory.MAX_DEMOTIONS];
-    /** Receives the prefetching loads, which the compiler would otherwise remove. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
 
     private Link lastLink = new Link(0, null);
 
@@ -76,11 +75,10 @@ public final class DemotionStore {
     private volatile Link publishedLink = lastLink;
 
     DemotionStore(int segmentCount, TableAllocator allocator) {
-        segments = new RecordMap[segmentCount];
-        locks = new StampedLock[segmentCount];
-        Arrays.setAll(segments, _ -> new RecordMap(allocator, MIN_WIDTH));
+        segments = new RecordMaps(segmentCount, allocator, MIN_WIDTH);
+        locks = new StampedLock[Math.min(segmentCount, MAX_LOCKS)];
         Arrays.setAll(locks, _ -> new StampedLock());
-        prefetcher = new RecordPrefetcher(segments, MIN_WIDTH);
+        prefetcher = new RecordPrefetcher(segments);
     }
 
     /** Safe on any thread. */
@@ -94,7 +92,7 @@ public final class DemotionStore {
     }
 
     RecordMap selectSegment(long hashOrNumber) {
-        return segments[(int) hashOrNumber & (segments.length - 1)];
+        return segments.selectMap(hashOrNumber);
     }
 
     /** Writes those of a step's {@code records} whose keys are selected. */
@@ -110,7 +108,6 @@ public final class DemotionStore {
         if (oldRecords.getSize() == 0) {
             return;
         }
-        prefetchLocks(records);
         addLink(new Link(version, Arrays.copyOf(oldRecords.getWords(), oldRecords.getSize())));
         for (int offset = 0; offset < records.getSize(); offset = records.findNextRecord(offset)) {
             long key = words[offset];
@@ -118,7 +115,7 @@ public final class DemotionStore {
                 StampedLock lock = selectLock(key);
                 long stamp = lock.writeLock();
                 try {
-                    selectSegment(key).writeRecord(key, words, offset + RECORD_HEADER, (int) words[offset + 1]);
+                    records.writeRecord(offset, segments);
                 } finally {
                     lock.unlockWrite(stamp);
                 }
@@ -140,11 +137,11 @@ public final class DemotionStore {
     /** Runs a {@code change} of one segment that no link describes, and fails the reads that overlap with it. */
     void replaceSegment(int number, Runnable change) {
         addLink(new Link(0, null));
-        long stamp = locks[number].writeLock();
+        long stamp = selectLock(number).writeLock();
         try {
             change.run();
         } finally {
-            locks[number].unlockWrite(stamp);
+            selectLock(number).unlockWrite(stamp);
         }
     }
 
@@ -154,16 +151,10 @@ public final class DemotionStore {
             prefetcher.prefetchRecords(records, offset);
         }
         long key = records.getWords()[offset];
-        return selectSegment(key).readRecord(prefetcher.findSlot(key, index), record);
+        int slot = prefetcher.findSlot(key, index);
+return segments.getBlock(key).readRecord(slot, record);
     }
 
-    private void prefetchLocks(WordList records) {
-        long sink = 0;
-        for (int offset = 0; offset < records.getSize(); offset = records.findNextRecord(offset)) {
-            sink += selectLock(records.getWords()[offset]).tryOptimisticRead();
-        }
-        prefetchSink = sink;
-    }
 
     private void addLink(Link link) {
         lastLink.next = link;
@@ -177,12 +168,13 @@ public final class DemotionStore {
     private long[] readCurrent(long userHash) {
         StampedLock lock = selectLock(userHash);
         long stamp = lock.tryOptimisticRead();
-        // A freed block stays mapped, so reading it is harmless.
-        long[] demotions = readRecord(userHash);
+        RecordBlock block = segments.getBlock(userHash);
+        // A freed block stays mapped, so reading it is harmless, but the fields of two blocks must not be mixed.
+        long[] demotions = lock.validate(stamp) ? readRecord(block, userHash) : NO_DEMOTIONS;
         if (!lock.validate(stamp)) {
             stamp = lock.readLock();
             try {
-                demotions = readRecord(userHash);
+              demotions = readRecord(segments.getBlock(userHash), userHash);
             } finally {
                 lock.unlockRead(stamp);
             }
@@ -190,10 +182,9 @@ public final class DemotionStore {
         return demotions;
     }
 
-    private long[] readRecord(long userHash) {
-        RecordMap.Block block = selectSegment(userHash).getBlock();
+    private static long[] readRecord(RecordBlock block, long userHash) {
         int slot = block.findSlot(userHash);
-        if (slot == RecordMap.NO_SLOT) {
+        if (slot == RecordBlock.NO_SLOT) {
             return NO_DEMOTIONS;
         }
         var tags = new long[block.width()];

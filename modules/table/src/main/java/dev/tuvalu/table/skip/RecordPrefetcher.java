@@ -19,7 +19,7 @@ final class RecordPrefetcher {
     private static final long PLACEHOLDER =
             Arena.global().allocate(2 * CACHE_LINE_BYTES, CACHE_LINE_BYTES).address();
 
-    private final RecordMap[] segments;
+    private final RecordMaps maps;
     private final int secondLoadOffset;
     private final long[] keys = new long[BATCH_SIZE];
     private final long[] addresses = new long[BATCH_SIZE];
@@ -29,10 +29,9 @@ final class RecordPrefetcher {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    /** No map of {@code segments} has slots of fewer than {@code minWidth} words. */
-    RecordPrefetcher(RecordMap[] segments, int minWidth) {
-        this.segments = segments;
-        this.secondLoadOffset = Math.min(CACHE_LINE_BYTES, (minWidth - 1) * Long.BYTES);
+    RecordPrefetcher(RecordMaps maps) {
+        this.maps = maps;
+        this.secondLoadOffset = Math.min(CACHE_LINE_BYTES, (maps.getMinWidth() - 1) * Long.BYTES);
     }
 
     /** Prefetches the batch of pairs from {@code start}. A time is treated as a key, which is harmless. */
@@ -55,24 +54,32 @@ final class RecordPrefetcher {
         prefetchKeys(count);
     }
 
-    /** Equals {@link RecordMap#findSlot(long)}, and is faster if {@code key} has the position {@code index % BATCH_SIZE} in the latest batch. */
+    /** Equals {@link RecordBlock#findSlot(long)}, and is faster if {@code key} has the position {@code index % BATCH_SIZE} in the latest batch. */
     int findSlot(long key, int index) {
-        return selectSegment(key).findSlot(key, slots[index % BATCH_SIZE]);
+        int slot = slots[index & (BATCH_SIZE - 1)];
+        // Each block has one short use, so that the compiler does not allocate it.
+        return maps.getBlock(key).hasKey(slot, key) ? slot : maps.getBlock(key).findSlot(key);
     }
 
     private void prefetchKeys(int count) {
         long sink = 0;
         for (int index = 0; index < count; index++) {
-            sink += selectSegment(keys[index]).getBlock().address();
+            sink += maps.getBlock(keys[index]).capacity();
         }
         for (int index = 0; index < count; index++) {
-            addresses[index] = selectSegment(keys[index]).locateKey(keys[index], PLACEHOLDER);
+            RecordBlock block = maps.getBlock(keys[index]);
+            slots[index] = block.getHomeSlot(keys[index]);
+            addresses[index] = block.capacity() == 0 ? PLACEHOLDER : block.getKeyAddress(slots[index]);
         }
         sink += loadAddresses(count, PROBE_BYTES);
         for (int index = 0; index < count; index++) {
-            RecordMap segment = selectSegment(keys[index]);
-            slots[index] = segment.predictSlot(keys[index]);
-            addresses[index] = segment.locateWords(slots[index], PLACEHOLDER);
+            RecordBlock block = maps.getBlock(keys[index]);
+            if (block.capacity() != 0) {
+                // For an absent key, this is the slot that it would get.
+                int probed = block.probeSlots(keys[index], slots[index]);
+                slots[index] = probed ^ (probed >> 31);
+                addresses[index] = block.getWordAddress(slots[index], 0);
+            }
         }
         prefetchSink = sink + loadAddresses(count, secondLoadOffset);
     }
@@ -83,9 +90,5 @@ final class RecordPrefetcher {
             sum += NativeMemory.getLong(addresses[index]) + NativeMemory.getLong(addresses[index] + secondOffset);
         }
         return sum;
-    }
-
-    private RecordMap selectSegment(long key) {
-        return segments[(int) key & (segments.length - 1)];
     }
 }

@@ -13,7 +13,7 @@ import java.util.BitSet;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Computes the skip changes of a shard's next step, without changing its store. Use it on the table's writer thread. */
+/** Computes the skip changes of a shard's next step, without changing its records. Use it on the table's writer thread. */
 public final class SkipEncoder {
     private final SkipRule rule;
     private final SkipHistory history = new SkipHistory();
@@ -34,6 +34,7 @@ public final class SkipEncoder {
     /** {@code ownerTime} is this node's current {@link dev.tuvalu.core.cluster.SwipeTime}. */
     public SkipChanges encodeSwipes(SkipStore store, SwipeList swipes, long ownerTime, SkipRetention retention) {
         startStep();
+store.getPreparedHistories().clear();
         groups.groupSwipes(swipes);
         growingSegments.clear();
         continuedDemotions.clear();
@@ -51,6 +52,7 @@ public final class SkipEncoder {
                     .setWindow(rule.window())
                     .setDuration(rule.duration())
                     .setOwnerTime(ownerTime);
+store.getPreparedHistories().setSwipes(changes.getSwipes());
         }
         return changes.build();
     }
@@ -96,7 +98,8 @@ public final class SkipEncoder {
 
     private void encodeUser(SkipStore store, SwipeList swipes, int firstPair, long ownerTime) {
         long userHash = swipes.getKey(firstPair);
-        if (store.loadHistory(swipes, firstPair, history) == RecordMap.NO_SLOT) {
+        int slot = store.loadHistory(swipes, firstPair, history);
+if (slot == RecordBlock.NO_SLOT) {
             growingSegments.set((int) userHash & (store.getSegmentCount() - 1));
         }
         boolean canHaveDemotions = history.hadDemotions();
@@ -112,12 +115,13 @@ public final class SkipEncoder {
         } else if (history.hadDemotions() || count > 0) {
             demotions.addRecord(userHash, tags, count);
         }
+        store.getPreparedHistories().addHistory(userHash, slot, history, count > 0);
     }
 
     private void removeUser(SkipStore store, long userHash) {
-        if (store.selectHistories(userHash).findSlot(userHash) != RecordMap.NO_SLOT) {
+        if (store.selectHistories(userHash).containsKey(userHash)) {
             histories.addRecord(userHash, tags, 0);
-            if (store.getDemotions().selectSegment(userHash).findSlot(userHash) != RecordMap.NO_SLOT) {
+            if (store.getDemotions().selectSegment(userHash).containsKey(userHash)) {
                 demotions.addRecord(userHash, tags, 0);
             }
         }

@@ -55,9 +55,15 @@ final class SkipHistory {
         return (firstWord >>> CLOCK_SHIFT) * CLOCK_UNIT_MILLIS;
     }
 
-    /** Loads the history at {@code slot} of {@code map}, or an empty one for {@link RecordMap#NO_SLOT}. */
-    void loadRecord(RecordMap map, int slot) {
-        length = map.readRecord(slot, words);
+    /** Returns {@code firstWord} for a last change at {@code clockMillis}. */
+    static long setClock(long firstWord, long clockMillis) {
+        long clockUnits = Math.clamp(clockMillis / CLOCK_UNIT_MILLIS + 1, 1, -1L >>> CLOCK_SHIFT);
+        return clockUnits << CLOCK_SHIFT | (firstWord & ((1L << CLOCK_SHIFT) - 1));
+    }
+
+    /** Loads the history at {@code slot} of {@code block}, or an empty one for {@link RecordBlock#NO_SLOT}. */
+    void loadRecord(RecordBlock block, int slot) {
+        length = block.readRecord(slot, words);
         if (length == 0) {
             words[HEADER] = 0;
             length = FIRST_ENTRY;
@@ -85,9 +91,7 @@ final class SkipHistory {
 
     /** Returns the backing array, whose first {@link #getLength} words are the record as of {@code clockMillis}. */
     long[] finishRecord(long clockMillis, boolean hasDemotions) {
-        long clockUnits = Math.clamp(clockMillis / CLOCK_UNIT_MILLIS + 1, 1, -1L >>> CLOCK_SHIFT);
-        words[HEADER] =
-                clockUnits << CLOCK_SHIFT | (hasDemotions ? HAS_DEMOTIONS : 0) | (words[HEADER] & (HAS_DEMOTIONS - 1));
+        words[HEADER] = setClock((hasDemotions ? HAS_DEMOTIONS : 0) | (words[HEADER] & (HAS_DEMOTIONS - 1)), clockMillis);
         return words;
     }
 

@@ -8,7 +8,7 @@ import dev.tuvalu.core.data.KeyRanges;
 import dev.tuvalu.core.proto.SkipChanges;
 import dev.tuvalu.table.memory.TableAllocator;
 import dev.tuvalu.table.memory.TableMemory;
-import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -18,7 +18,8 @@ public final class SkipStore {
     private final boolean hasHistories;
     private final TableMemory memory;
     private final TableAllocator allocator;
-    private final RecordMap[] histories;
+    private final RecordMaps histories;
+private final PreparedHistories prepared = new PreparedHistories();
     private final DemotionStore demotions;
     private final SkipHistory history = new SkipHistory();
     private final WordList historyRecords = new WordList();
@@ -31,9 +32,8 @@ public final class SkipStore {
         this.hasHistories = hasHistories;
         this.memory = memory;
         allocator = new TableAllocator(memory, TableMemory.BlockKind.SKIP_RECORD);
-        histories = new RecordMap[segmentCount];
-        Arrays.setAll(histories, _ -> new RecordMap(allocator, SkipHistory.DEFAULT_LENGTH));
-        prefetcher = new RecordPrefetcher(histories, SkipHistory.DEFAULT_LENGTH);
+        histories = new RecordMaps(segmentCount, allocator, SkipHistory.DEFAULT_LENGTH);
+        prefetcher = new RecordPrefetcher(histories);
         demotions = new DemotionStore(segmentCount, allocator);
     }
 
@@ -49,16 +49,19 @@ public final class SkipStore {
     public void applyChanges(long version, long clockMillis, SkipChanges changes, LongPredicate isSelected) {
         decodeRecords(changes);
         demotions.applyRecords(version, demotionRecords, isSelected);
+        // A step's swipes and its records of histories concern different users, so their order has no effect.
+        if (prepared.isResultOf(changes.getSwipes())) {
+            prepared.writeHistories(histories, clockMillis);
+        } else if (hasHistories && !changes.getSwipes().isEmpty()) {
+            applySwipes(changes, clockMillis, isSelected);
+        }
+        prepared.clear();
         long[] words = historyRecords.getWords();
         for (int offset = 0; offset < historyRecords.getSize(); offset = historyRecords.findNextRecord(offset)) {
             if (isSelected.test(words[offset])) {
-                selectHistories(words[offset])
-                        .writeRecord(words[offset], words, offset + RECORD_HEADER, (int) words[offset + 1]);
-            }
-        }
-        if (hasHistories && !changes.getSwipes().isEmpty()) {
-            applySwipes(changes, clockMillis, isSelected);
-        }
+                historyRecords.writeRecord(offset, histories);
+}
+}
     }
 
     /** Returns the records of one segment, as the changes that write them to an empty one. */
@@ -67,7 +70,7 @@ public final class SkipStore {
         demotions.selectSegment(number).exportRecords(demotionRecords);
         historyRecords.clear();
         if (withHistories) {
-            histories[number].exportRecords(historyRecords);
+            selectHistories(number).exportRecords(historyRecords);
         }
         return SkipChanges.newBuilder()
                 .setDemotions(demotionRecords.encode())
@@ -77,9 +80,10 @@ public final class SkipStore {
 
     /** Replaces the records of one segment by a result of {@link #exportSegment}. */
     public void importSegment(int number, SkipChanges records) {
+        prepared.clear();
         decodeRecords(records);
         demotions.replaceSegment(number, () -> replaceRecords(demotions.selectSegment(number), demotionRecords));
-        replaceRecords(histories[number], historyRecords);
+        replaceRecords(selectHistories(number), historyRecords);
     }
 
     public long digestDemotions(int number) {
@@ -87,23 +91,23 @@ public final class SkipStore {
     }
 
     public long digestHistories(int number) {
-        return histories[number].computeDigest();
+        return selectHistories(number).computeDigest();
     }
 
     /** Returns a user's history for {@code RowValues.skip_histories}; empty if she has none. */
     public ByteString encodeHistory(long userHash) {
-        RecordMap segment = selectHistories(userHash);
-        int slot = segment.findSlot(userHash);
-        if (slot == RecordMap.NO_SLOT) {
+        RecordBlock block = histories.getBlock(userHash);
+        int slot = block.findSlot(userHash);
+        if (slot == RecordBlock.NO_SLOT) {
             return ByteString.EMPTY;
         }
-        history.loadRecord(segment, slot);
+        history.loadRecord(block, slot);
         return history.encodeEntries();
     }
 
     /** Returns the same for the users in {@code range}, by the hashes of their keys. The range has this store's segment count. */
     public Map<Long, ByteString> encodeHistories(KeyRange range) {
-        return Arrays.stream(histories, range.getFirstSegment(), range.getEndSegment())
+        return IntStream.range(range.getFirstSegment(), range.getEndSegment()).mapToObj(histories::selectMap)
                 .flatMap(segment -> segment.streamSlots().mapToObj(segment::getKey))
                 .filter(key -> KeyRanges.containsHash(range, key))
                 .collect(Collectors.toMap(key -> key, this::encodeHistory));
@@ -111,32 +115,37 @@ public final class SkipStore {
 
     /** Returns an upper bound of the size of all results of {@link #encodeHistory} in one segment. */
     public long estimateHistoryBytes(int number) {
-        return (long) histories[number].getSize() * histories[number].getSlotBytes();
+        return (long) selectHistories(number).getSize() * selectHistories(number).getSlotBytes();
     }
 
     public void clear() {
-        for (int number = 0; number < histories.length; number++) {
+prepared.clear();
+        for (int number = 0; number < histories.getSegmentCount(); number++) {
             demotions.replaceSegment(number, demotions.selectSegment(number)::clear);
-            histories[number].clear();
+            selectHistories(number).clear();
         }
     }
 
     int getSegmentCount() {
-        return histories.length;
+        return histories.getSegmentCount();
     }
+
+    PreparedHistories getPreparedHistories() {
+return prepared;
+}
 
     TableMemory getMemory() {
         return memory;
     }
 
     RecordMap selectHistories(long hashOrNumber) {
-        return histories[(int) hashOrNumber & (histories.length - 1)];
+        return histories.selectMap(hashOrNumber);
     }
 
     /** Loads the history of the user of {@code pair} into {@code target}, and returns its slot. */
     int loadHistory(SwipeList list, int pair, SkipHistory target) {
         int slot = prefetcher.findSlot(list.getKey(pair), pair);
-        target.loadRecord(selectHistories(list.getKey(pair)), slot);
+        target.loadRecord(histories.getBlock(list.getKey(pair)), slot);
         return slot;
     }
 
@@ -165,12 +174,10 @@ public final class SkipStore {
             } else if (swipes.startsSwipe(pair) && isSelected.test(key)) {
                 int slot = loadHistory(swipes, pair, history);
                 history.addSwipe(swipes, pair, time, changes.getOwnerTime(), rule);
-                selectHistories(key)
-                        .replaceRecord(
-                                key,
-                                slot,
-                                history.finishRecord(clockMillis, swipes.hasDemotions(pair)),
-                                history.getLength());
+                long[] words = history.finishRecord(clockMillis, swipes.hasDemotions(pair));
+                if (!histories.getBlock(key).tryWriteRecord(slot, words, 0, history.getLength())) {
+                    selectHistories(key).writeRecord(key, words, 0, history.getLength());
+                }
             }
         }
     }

@@ -56,6 +56,11 @@ final class WordList {
         return offset + RECORD_HEADER + (int) words[offset + 1];
     }
 
+    /** Writes the record at {@code offset} to its map. */
+    void writeRecord(int offset, RecordMaps target) {
+        target.selectMap(words[offset]).writeRecord(words[offset], words, offset + RECORD_HEADER, (int) words[offset + 1]);
+    }
+
     void addEncoded(ByteBuffer bytes) {
         int count = bytes.remaining() / Long.BYTES;
         reserveWords(count);

@@ -8,9 +8,12 @@ import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
-/** Vector operations on records of words. None has a branch on a record's length, which the processor could not predict. */
+/** Operations on records of words. Those on vectors have no branch on a record's length, which the processor could not predict. */
 final class WordVectors {
     static final int LANES = Math.clamp(LongVector.SPECIES_PREFERRED.length(), 2, 8);
+
+    /** Slots of this width, the usual one of histories, are copied in whole vectors. */
+    private static final int VECTOR_WIDTH = 16;
 
     private static final VectorSpecies<Long> WORDS =
             VectorSpecies.of(long.class, VectorShape.forBitSize(LANES * Long.SIZE));
@@ -27,10 +30,17 @@ final class WordVectors {
         return LANE_INDEXES.add(start - end).lanewise(VectorOperators.ASHR, Long.SIZE - 1);
     }
 
-    /** Copies {@code width} words, a multiple of 8 below 64, and returns the number of those before the first 0. */
-    static int loadWords(long address, long[] target, int width) {
-        long zeroBits = 1L << width;
-        for (int index = 0; index < width; index += LANES) {
+    /** Copies the record in the slot of {@code width} words at {@code address}, and returns its length. */
+    static int readWords(long address, int width, long[] target) {
+        if (width != VECTOR_WIDTH) {
+            int length = 0;
+            for (long word; length < width && (word = NativeMemory.getLong(address + (long) length * Long.BYTES)) != 0; ) {
+                target[length++] = word;
+            }
+            return length;
+        }
+        long zeroBits = 1L << VECTOR_WIDTH;
+        for (int index = 0; index < VECTOR_WIDTH; index += LANES) {
             LongVector words = LongVector.fromMemorySegment(
                     WORDS, NativeMemory.ADDRESS_SPACE, address + (long) index * Long.BYTES, LITTLE_ENDIAN);
             words.intoArray(target, index);
@@ -39,10 +49,16 @@ final class WordVectors {
         return Long.numberOfTrailingZeros(zeroBits);
     }
 
-    /** Writes {@code length} words of {@code source}, and then zeros up to {@code width}, a multiple of 8. */
-    static void storeWords(long[] source, int length, long address, int width) {
-        for (int index = 0; index < width; index += LANES) {
-            loadVector(source, index)
+    /** Writes {@code length} words of {@code source} from {@code offset} to the slot of {@code width} words at {@code address}. */
+    static void writeWords(long[] source, int offset, int length, long address, int width) {
+        if (width != VECTOR_WIDTH || offset + VECTOR_WIDTH > source.length) {
+            for (int index = 0; index != Math.min(length + 1, width); index++) {
+                NativeMemory.putLong(address + (long) index * Long.BYTES, index < length ? source[offset + index] : 0);
+            }
+            return;
+        }
+        for (int index = 0; index < VECTOR_WIDTH; index += LANES) {
+            loadVector(source, offset + index)
                     .and(maskIndexes(index, length))
                     .intoMemorySegment(NativeMemory.ADDRESS_SPACE, address + (long) index * Long.BYTES, LITTLE_ENDIAN);
         }

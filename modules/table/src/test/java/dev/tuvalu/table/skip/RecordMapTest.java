@@ -17,7 +17,7 @@ class RecordMapTest {
         var random = new SplittableRandom(keyCount);
         var expected = new HashMap<Long, long[]>();
         try (var memory = new TableMemory(1)) {
-            var map = new RecordMap(new TableAllocator(memory, TableMemory.BlockKind.SKIP_RECORD), 1);
+            var map = new RecordMaps(1, new TableAllocator(memory, TableMemory.BlockKind.SKIP_RECORD), 1).selectMap(0);
             for (int phase = 0; phase < 8; phase++) {
                 for (int write = 0; write < 3 * keyCount; write++) {
                     long key = random.nextLong(keyCount) - 1;
@@ -29,7 +29,7 @@ class RecordMapTest {
                 }
                 var record = new long[16];
                 expected.forEach((key, words) -> assertThat(
-                                Arrays.copyOf(record, map.readRecord(map.findSlot(key), record)))
+                                Arrays.copyOf(record, map.getBlock().readRecord(map.getBlock().findSlot(key), record)))
                         .isEqualTo(words));
                 expected.values().removeIf(words -> words.length == 0);
                 assertThat(map.streamSlots().mapToLong(map::getKey))

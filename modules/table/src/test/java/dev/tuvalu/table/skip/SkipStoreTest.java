@@ -35,7 +35,9 @@ class SkipStoreTest {
     private record Swipe(long user, long time, SwipeKind kind, List<Long> tags) {}
 
     private final TableMemory memory = new TableMemory();
+    private final TableMemory standbyMemory = new TableMemory();
     private final SkipStore owner = new SkipStore(SEGMENT_COUNT, true, memory);
+    private final SkipStore standby = new SkipStore(SEGMENT_COUNT, true, standbyMemory);
     private final SkipStore replica = new SkipStore(SEGMENT_COUNT, false, memory);
     private SkipRule rule = new SkipRule(12, 4);
     private long version;
@@ -44,6 +46,7 @@ class SkipStoreTest {
     @AfterEach
     void closeMemory() {
         memory.close();
+        standbyMemory.close();
     }
 
     /** An approval that has left the history cannot cancel a later arrival, so the shuffled cases have none. */
@@ -88,6 +91,7 @@ class SkipStoreTest {
             owner.importSegment(segment, owner.exportSegment(segment, true));
             owner.getDemotions().publishChanges();
             assertThat(replica.digestDemotions(segment)).isEqualTo(owner.digestDemotions(segment));
+assertThat(standby.digestHistories(segment)).isEqualTo(owner.digestHistories(segment));
             for (int user = 0; user < 12; user++) {
                 List<Long> expected = computeExpectedDemotions(swipes.subList(0, end), user);
                 assertThat(readDemotions(user)).isEqualTo(expected);
@@ -319,7 +323,7 @@ class SkipStoreTest {
 
     private void commitChanges(SkipChanges changes) {
         version++;
-        for (SkipStore store : List.of(owner, replica)) {
+        for (SkipStore store : List.of(owner, standby, replica)) {
             store.applyChanges(version, clockMillis, changes, _ -> true);
             store.getDemotions().publishChanges();
         }

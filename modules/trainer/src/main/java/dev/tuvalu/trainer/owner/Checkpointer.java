@@ -29,6 +29,8 @@ final class Checkpointer {
     private static final long MIN_EARLY_TRIGGER_BYTES = 1L << 20;
     private static final long MIN_BYTES_PER_SECOND = 4L << 20;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+    /** Computing the disk budget at every step took 1% of a busy trainer. */
+    private static final Duration DISK_CHECK_INTERVAL = Duration.ofMillis(200);
 
     private final ShardCopy copy;
     private final Scope loop;
@@ -42,6 +44,7 @@ final class Checkpointer {
     private long previousSizeBytes;
     private long startNanos;
     private long dueNanos;
+    private long diskCheckNanos;
     private long logBytes;
     private long triggerBytes;
     private double speedup = 1;
@@ -63,6 +66,7 @@ final class Checkpointer {
         this.intervalNanos = context.settings().checkpointInterval().toNanos();
         // A random first delay keeps the shards' checkpoints apart.
         this.dueNanos = loop.getNanos() + loop.getRandom().nextLong(intervalNanos);
+        this.diskCheckNanos = loop.getNanos();
         this.logBytes = logWriter.getRetainedBytes(logWriter.getStartOffset());
         // The table's memory approximates the previous checkpoint. A lower limit would start one at every takeover.
         this.triggerBytes = Math.max(
@@ -99,8 +103,11 @@ final class Checkpointer {
 
     /** Returns whether the delta logs have outgrown the free space, which ingest's refusals would not return. */
     private boolean isDiskShort() {
-        return logBytes >= Math.max(MIN_EARLY_TRIGGER_BYTES, previousSizeBytes / 2)
-                && DiskBudget.fromStatus(ledgers.getStatus())
+        if (logBytes < Math.max(MIN_EARLY_TRIGGER_BYTES, previousSizeBytes / 2) || loop.getNanos() - diskCheckNanos < 0) {
+            return false;
+        }
+        diskCheckNanos = loop.getNanos() + DISK_CHECK_INTERVAL.toNanos();
+        return DiskBudget.fromStatus(ledgers.getStatus())
                         .filter(budget -> budget.availableBytes() < (logBytes + previousSizeBytes) * shardCount)
                         .isPresent();
     }
