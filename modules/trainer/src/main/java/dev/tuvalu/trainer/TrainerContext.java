@@ -1,5 +1,7 @@
 package dev.tuvalu.trainer;
 
+import dev.tuvalu.shard.ShardReadView;
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import dev.tuvalu.core.cluster.Cluster;
@@ -33,7 +35,8 @@ public record TrainerContext(
         Storage storage,
         TrainerSettings settings,
         Supplier<ModelSettings> modelSettingsSupplier,
-        IntFunction<FreshnessProof> proofsByShard) {
+        IntFunction<FreshnessProof> proofsByShard,
+IntFunction<@Nullable ShardReadView> viewsByShard) {
     /** The stream from a worker to an owner. */
     public static final RpcMethod<Push, PushProgress> PUSH =
             new RpcMethod<>("Push", Push.parser(), PushProgress.parser(), RpcMethod.TrafficClass.STREAM);

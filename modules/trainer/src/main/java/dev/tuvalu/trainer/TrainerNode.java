@@ -55,14 +55,14 @@ public final class TrainerNode {
     public TrainerNode(NodeContext node, Cluster cluster, Storage storage, TableMemory memory) {
         this.node = node;
         this.quality = new QualityMetrics(node.schema());
+        this.store = new ShardStore(node, memory, true);
         this.context = new TrainerContext(
                 node,
                 cluster,
                 storage,
                 TrainerSettings.fromConfig(node.config()),
                 node.liveConfig().followConfig(ModelSettings::fromConfig),
-                this::getProof);
-        this.store = new ShardStore(node, memory, true);
+                this::getProof, store::findReadView);
         this.logServer = new DeltaLogServer(node.transport());
         this.memory = memory;
         this.diskSampler = new DiskSampler(node.getNanos());

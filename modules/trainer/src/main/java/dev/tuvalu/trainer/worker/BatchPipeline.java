@@ -1,5 +1,6 @@
 package dev.tuvalu.trainer.worker;
 
+import dev.tuvalu.shard.read.MemoryRowReader;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Backoff;
@@ -61,6 +62,7 @@ final class BatchPipeline {
     private final EventFeed feed;
     private final GradientPusher pusher;
     private final QualityMonitor quality;
+    private final MemoryRowReader localRowReader;
     private final PeerRowReader rowReader;
 
     /** Repeats the pulls that have outlasted their timeout, whose dormant rows may take that long at every attempt. */
@@ -89,6 +91,7 @@ final class BatchPipeline {
         this.pusher = pusher;
         this.quality = quality;
         this.nextPosition = pusher.getEndPosition().orElseThrow();
+        this.localRowReader = new MemoryRowReader(context.getSchema().shardCount(), context.viewsByShard());
         this.rowReader = context.createRowReader(scope, Duration.ZERO);
         this.overdueRowReader = context.createRowReader(scope, OVERDUE_TIMEOUT_PER_KEY);
         this.pullRetryDelays = new Backoff(MIN_PULL_RETRY_DELAY, MAX_PULL_RETRY_DELAY, scope.getRandom());
@@ -188,7 +191,8 @@ final class BatchPipeline {
             batch.range = range;
         } else {
             batch.read.begin(ReadOptions.QUANTIZED, true, startNanos);
-            pullRows(batch, range);
+            // In a task of its own, so that a backlog's pushes leave between its batches.
+            scope.execute(() -> pullRows(batch, range));
         }
     }
 
@@ -211,6 +215,7 @@ final class BatchPipeline {
      */
     private void pullRows(Batch batch, ComputedRange range) {
         pusher.setMinVersions(batch.read);
+        localRowReader.readShards(batch.read);
         boolean isOverdue = scope.getNanos() - batch.read.getStartNanos() >= TrainerContext.PULL_TIMEOUT.toNanos();
         PeerRowReader reader = isOverdue ? overdueRowReader : rowReader;
         reader.readShards(batch.read, PeerRowReader.Mode.ANY, _ -> {
