@@ -48,7 +48,7 @@ store.getPreparedHistories().clear();
         retention.selectUsers(store, groups, growingSegments, userHash -> removeUser(store, userHash));
         SkipChanges.Builder changes = finishStep();
         if (swipes.getPairCount() > 0) {
-            changes.setSwipes(swipes.encode())
+            changes.setSwipes(SkipCodec.encodeSwipes(swipes.getPairs()))
                     .setWindow(rule.window())
                     .setDuration(rule.duration())
                     .setOwnerTime(ownerTime);
@@ -147,6 +147,6 @@ if (slot == RecordBlock.NO_SLOT) {
     }
 
     private SkipChanges.Builder finishStep() {
-        return SkipChanges.newBuilder().setHistories(histories.encode()).setDemotions(demotions.encode());
+        return SkipChanges.newBuilder().setHistories(histories.encode()).setDemotions(SkipCodec.encodeDemotions(demotions));
     }
 }

@@ -25,6 +25,7 @@ private final PreparedHistories prepared = new PreparedHistories();
     private final WordList historyRecords = new WordList();
     private final WordList demotionRecords = new WordList();
     private final RecordPrefetcher prefetcher;
+    private final SkipCodec codec = new SkipCodec();
     private final SwipeList swipes = new SwipeList();
 
     /** Only a trainer's table {@code hasHistories}. */
@@ -73,7 +74,7 @@ private final PreparedHistories prepared = new PreparedHistories();
             selectHistories(number).exportRecords(historyRecords);
         }
         return SkipChanges.newBuilder()
-                .setDemotions(demotionRecords.encode())
+                .setDemotions(SkipCodec.encodeDemotions(demotionRecords))
                 .setHistories(historyRecords.encode())
                 .build();
     }
@@ -157,14 +158,13 @@ return prepared;
     }
 
     private void decodeRecords(SkipChanges changes) {
-        demotionRecords.decodeRecords(changes.getDemotions(), SkipHistory.MAX_DEMOTIONS);
+        codec.decodeDemotions(changes.getDemotions(), demotionRecords);
         historyRecords.decodeRecords(hasHistories ? changes.getHistories() : ByteString.EMPTY, SkipHistory.MAX_LENGTH);
     }
 
     private void applySwipes(SkipChanges changes, long clockMillis, LongPredicate isSelected) {
         var rule = new SkipRule(changes.getWindow(), changes.getDuration());
-        swipes.clear();
-        swipes.addEncoded(changes.getSwipes().asReadOnlyByteBuffer());
+codec.decodeSwipes(changes.getSwipes(), swipes.getPairs());
         long time = 0;
         for (int pair = 0; pair < swipes.getPairCount(); pair++) {
             prefetchHistories(swipes, pair);

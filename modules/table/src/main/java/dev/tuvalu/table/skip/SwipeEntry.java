@@ -20,10 +20,10 @@ public final class SwipeEntry {
     /** The most categories of one swipe. */
     public static final int MAX_CATEGORIES = 8;
 
+    static final int TAG_BITS = 40;
     static final long NO_TAG = 0;
     static final long MAX_GAP = (1 << 21) - 1;
 
-    private static final int TAG_BITS = 40;
     private static final long TAG_MASK = (1L << TAG_BITS) - 1;
     private static final long KIND_MASK = 3L << TAG_BITS;
     private static final long SKIP = 1L << TAG_BITS;

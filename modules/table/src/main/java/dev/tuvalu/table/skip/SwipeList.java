@@ -2,12 +2,11 @@ package dev.tuvalu.table.skip;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.SwipeKind;
 import java.nio.ByteBuffer;
 
 /**
- * The swipes of one shard's users, as a push and a step carry them. The encoding is pairs of little-endian int64 words: the hash of a
+ * The swipes of one shard's users, as a push carries them; {@link SkipCodec} packs them for a step. The encoding is pairs of little-endian int64 words: the hash of a
  * user's key and a {@link SwipeEntry}, or the {@link dev.tuvalu.core.cluster.SwipeTime} of the following swipes and 0. In a step, the gap
  * of a user's last swipe is 1 if she then has demotions.
  */
@@ -51,8 +50,8 @@ public final class SwipeList {
         pairs.clear();
     }
 
-    ByteString encode() {
-        return pairs.encode();
+    WordList getPairs() {
+        return pairs;
     }
 
     /** Returns the hash of the user's key, or the time if {@link #isTime}. */

@@ -150,7 +150,7 @@ assertThat(standby.digestHistories(segment)).isEqualTo(owner.digestHistories(seg
                 replica.applyChanges(
                         next,
                         0,
-                        SkipChanges.newBuilder().setDemotions(records.encode()).build(),
+                        SkipChanges.newBuilder().setDemotions(SkipCodec.encodeDemotions(records)).build(),
                         _ -> true);
                 publishedVersion.set(next);
                 replica.getDemotions().publishChanges();
