@@ -1,5 +1,6 @@
 package dev.tuvalu.shard;
 
+import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.log.EntryWindow;
 import dev.tuvalu.shard.ShardCopy.TimedStep;
@@ -86,6 +87,17 @@ public final class StepPublisher {
         if (subscribers.contains(subscriber) && !sendSteps(subscriber)) {
             subscribers.remove(subscriber);
         }
+    }
+
+    /** Returns the next steps after {@code version} for a replica; none unless the window has the first. */
+    public List<Step> readSteps(long version) {
+        EntryWindow<TimedStep> window = copy.getWindow();
+        if (version < window.getStartOffset() || version >= window.getEndOffset()) {
+            return List.of();
+        }
+        return window.readEntries(version, ShardMethods.MAX_FETCH_BYTES).stream()
+                .map(timed -> ShardFormat.selectColumns(timed.step(), /* withOptimizer= */ false))
+                .toList();
     }
 
     /** Called after each change of the window. */

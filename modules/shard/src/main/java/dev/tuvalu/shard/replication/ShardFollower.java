@@ -1,5 +1,6 @@
 package dev.tuvalu.shard.replication;
 
+import dev.tuvalu.shard.proto.Step;
 import com.google.common.collect.ImmutableList;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li><em>Following:</em> a stream from the selected source is open. An unset copy joins at the source's latest step and
  *       loads its segments afterwards. A source that fails or lacks the next step is left for the next one, and a late
- *       one for the source that the {@link SourceProber} finds.
+ *       one for the source that the {@link SourceProber} finds. Until then a {@link StepHedge} supplies the late steps.
  *   <li><em>Replaying:</em> not even the owner holds the next step in memory, so it reads steps from the delta log. If they
  *       are too old for that, or the owner stays too busy, the copy is discarded and loaded again.
  *   <li><em>Waiting:</em> for a retry, for the disk to write dormant rows, or for memory after the copy was discarded.
@@ -61,6 +62,7 @@ public final class ShardFollower {
     private final Counter sourceChanges;
     private final StepDeadline deadline;
     private Scope loading;
+    private StepHedge hedge;
     private SourceProber prober;
     private long nextWarningNanos;
     private int consumedBytes;
@@ -85,6 +87,7 @@ public final class ShardFollower {
                 .description("Shard copies discarded because they were too far behind to replay")
                 .register(context.metrics());
         this.deadline = new StepDeadline(scope, this::probeOtherSources);
+        this.hedge = createHedge();
         this.prober = createProber();
         this.nextWarningNanos = scope.getNanos();
     }
@@ -145,12 +148,20 @@ public final class ShardFollower {
         consumedBytes = 0;
         timers.resetRoundTrip();
         stream.open(node, request.build());
+        hedge = createHedge();
         prober = createProber();
         deadline.restartTimeout();
     }
 
+    private StepHedge createHedge() {
+        return new StepHedge(cluster, copy, stream.getAttempt(), steps -> {
+            steps.stream().filter(step -> step.getVersion() > copy.getVersion()).forEach(copy::addStep);
+            var _ = tryContinueFollowing();
+        });
+    }
+
     private SourceProber createProber() {
-        return new SourceProber(name, cluster, copy, selector, stream.getAttempt(), node -> {
+        return new SourceProber(name, cluster, copy, selector, hedge, stream.getAttempt(), node -> {
             sourceChanges.increment();
             followNode(node);
         });
@@ -191,7 +202,9 @@ public final class ShardFollower {
                         .add(name)
                         .build());
         timers.addSteps(message, copy);
-        deadline.recordSteps(message.getStepsCount(), copy.getLastStep().getClockMillis());
+        Step lastStep = message.getStepsList().getLast();
+hedge.setStreamVersion(lastStep.getVersion());
+deadline.recordSteps(message.getStepsCount(), lastStep.getClockMillis());
         if (!recordProgress()) {
             return;
         }
@@ -215,6 +228,11 @@ public final class ShardFollower {
         gapSinceNanos = OptionalLong.empty();
         selector.clearPenalty();
         stream.resetBackoff();
+        return tryContinueFollowing();
+    }
+
+    /** Pauses, and returns false, if the copy's disk or memory cannot take further steps now. */
+    private boolean tryContinueFollowing() {
         if (copy.isDamaged() || !copy.getMemoryGuard().permitsCopy()) {
             Duration delay = copy.isDamaged() ? MemoryGuard.DISK_POLL_INTERVAL : MemoryGuard.RELOAD_DELAY;
             discardCopy();

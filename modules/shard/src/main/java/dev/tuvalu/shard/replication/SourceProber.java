@@ -42,6 +42,7 @@ final class SourceProber {
     private final Cluster cluster;
     private final ShardCopy copy;
     private final SourceSelector selector;
+    private final StepHedge hedge;
     private final EventLoop scope;
     private final Consumer<String> changeSource;
     private boolean isProbingBetterSource;
@@ -52,12 +53,14 @@ final class SourceProber {
             Cluster cluster,
             ShardCopy copy,
             SourceSelector selector,
+StepHedge hedge,
             EventLoop scope,
             Consumer<String> changeSource) {
         this.name = name;
         this.cluster = cluster;
         this.copy = copy;
         this.selector = selector;
+this.hedge = hedge;
         this.scope = scope;
         this.changeSource = changeSource;
     }
@@ -75,11 +78,15 @@ final class SourceProber {
         }
     }
 
-    /** Changes to {@code node}, which has {@code version}, unless the selected source delivers that version in time. */
+    /** Changes to {@code node}, which has {@code version}, unless the selected source delivers that version in time. Meanwhile it hedges. */
     void compareVersion(String node, long version) {
         int rank = selector.getRoute().sources().indexOf(node);
-        if (copy.getVersion() >= version || rank < 0 || node.equals(selector.getSource())) {
+        if (hedge.getStreamVersion() >= version || rank < 0 || node.equals(selector.getSource())) {
             return;
+        }
+        // After a change that has not helped, the copy's own link is the likelier cause.
+        if (selector.getChangeDelay().isZero() && !selector.getRoute().isFallback(node) && !copy.hasOptimizerState()) {
+            hedge.startPolling(node);
         }
         Duration delay = MAX_LAG.plus(DELAY_PER_RANK.multipliedBy(rank));
         scope.schedule(
@@ -89,7 +96,7 @@ final class SourceProber {
 
     /** A blocked loop neither applies steps nor grants credit, so {@code delay} starts again after a late timer. */
     private void awaitDelivery(String node, long version, Duration delay, long startNanos, int restartCount) {
-        if (copy.getVersion() >= version) {
+        if (hedge.getStreamVersion() >= version) {
             return;
         }
         long remainingNanos = startNanos + delay.toNanos() - scope.getNanos();

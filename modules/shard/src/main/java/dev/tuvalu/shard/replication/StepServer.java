@@ -1,5 +1,6 @@
 package dev.tuvalu.shard.replication;
 
+import java.util.List;
 import dev.tuvalu.core.runtime.ClosedStream;
 import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.core.runtime.Timing;
@@ -43,13 +44,15 @@ public final class StepServer {
         if (copy == null) {
             return CompletableFuture.completedFuture(AwaitVersionResponse.getDefaultInstance());
         }
-        return copy.awaitReadView(readView -> readView.version() >= request.getMinVersion(), Timing.MIN_STREAM_TIMEOUT)
-                .thenApply(_ -> {
+        // The window is confined to the copy's loop.
+return copy.awaitReadView(readView -> readView.version() >= request.getMinVersion(), Timing.MIN_STREAM_TIMEOUT)
+                .thenApplyAsync(_ -> {
                     ShardReadView readView = copy.getReadView();
                     return AwaitVersionResponse.newBuilder()
+.addAllSteps(request.getWithSteps() ? copy.getPublisher().readSteps(request.getMinVersion() - 1) : List.of())
                             .setVersion(readView == null ? 0 : readView.version())
                             .addAllRelayPath(copy.getPublisher().getRelayPath())
                             .build();
-                });
+}, copy.getLoop()::execute);
     }
 }

@@ -28,7 +28,7 @@ final class StepTimers {
         previousRoundTripNanos = 0;
     }
 
-    /** Adds the message's steps to the copy. */
+    /** Adds the message's steps to the copy, apart from those that a {@link StepHedge} has added. */
     void addSteps(StepMessage message, ShardCopy copy) {
         long arrivalNanos = copy.getLoop().getNanos();
         if (message.hasEchoNanos()) {
@@ -38,6 +38,7 @@ final class StepTimers {
         }
         for (int index = 0; index < message.getStepsCount(); index++) {
             Step step = message.getSteps(index);
+if (step.getVersion() <= copy.getVersion()) { continue; }
             long ageNanos = transitNanos + TimeUnit.MICROSECONDS.toNanos(message.getStepAgeMicros(index));
             copy.addStep(step, arrivalNanos - ageNanos);
             if (copy.isComplete() && !step.getRows().isEmpty()) {
