@@ -80,6 +80,17 @@ class RackFailureTest {
     }
 
     @Test
+    void pausedRelayDelaysItsFollowersOnlyUntilTheirDeadline() {
+        SimulatedNode relay = selectFirstLevel().getFirst();
+        List<SimulatedNode> others = scenario.listReplicasExcept(relay);
+        scenario.crashNodes(Role.COORDINATOR);
+
+        relay.getProcess().pause();
+
+        assertThat(scenario.measureMaxVisibility(others, ofMillis(200))).isLessThan(ofMillis(1));
+    }
+
+    @Test
     void stalledOwnerChangesNoStream() {
         scenario.crashNodes(Role.COORDINATOR);
         SimulatedProcess owner = scenario.cluster

@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * Decides which steps of the dense shard carry a network. The others <em>defer</em> their gradients, which stay uncommitted
- * until a later step applies their sum. It performs no I/O.
+ * until a later step has their result. It performs no I/O.
  *
  * <p>A network of which {@code trainer.dense_rate} allows one per tick is never deferred. A larger one is paid from a credit
  * that grows at that rate, and by half of the size of the batches' row gradients, which is about that of the row updates.

@@ -1,5 +1,7 @@
 package dev.tuvalu.trainer.owner;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNullElseGet;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.api.v1.RowOperation;
@@ -21,6 +23,9 @@ final class DenseStepBuilder implements StepBuilder {
     private final DenseOptimizer optimizer;
     private final List<ByteString> gradients = new ArrayList<>();
 
+    /** The result of the deferred gradients, with the total event count. Nothing but the next network's step uses it. */
+    private DenseOptimizer.@Nullable Result uncommitted;
+
     DenseStepBuilder(TrainerContext context, DenseState state) {
         this.context = context;
         this.state = state;
@@ -37,18 +42,19 @@ final class DenseStepBuilder implements StepBuilder {
         return gradients.size() >= MAX_GRADIENTS;
     }
 
+    /** One update per step, as without deferral, learns faster than one update of their sum; see journal/periodic-dense-network.md. */
+    @Override
+    public void buildDeferringStep(Step.Builder step) {
+        uncommitted = applyGradients();
+    }
+
     @Override
     public void buildStep(Step.Builder step) {
-        DenseNetwork network = state.getNetwork();
-        if (network == null) {
-            network = DenseNetwork.createInitial(context.getSchema(), context.modelSettings());
-        } else if (gradients.isEmpty()) {
-            return;
+        if (state.getNetwork() == null || uncommitted != null || !gradients.isEmpty()) {
+            DenseOptimizer.Result result = applyGradients();
+            uncommitted = null;
+            setColumns(step, result.network().encode(), result.state(), result.eventCount());
         }
-        DenseTrainingState previous = state.getTrainingState();
-        DenseOptimizer.Result result = optimizer.applyGradients(network, previous.getOptimizerState(), gradients);
-        gradients.clear();
-        setColumns(step, result.network().encode(), result.state(), previous.getEventCount() + result.eventCount());
     }
 
     @Override
@@ -58,6 +64,21 @@ final class DenseStepBuilder implements StepBuilder {
             setColumns(step, model.getNetwork(), model.getOptimizerState(), model.getEventCount());
         }
         return true;
+    }
+
+    private DenseOptimizer.Result applyGradients() {
+        DenseOptimizer.Result previous = requireNonNullElseGet(uncommitted, this::readCommitted);
+        DenseOptimizer.Result next = optimizer.applyGradients(previous.network(), previous.state(), gradients);
+        gradients.clear();
+        return new DenseOptimizer.Result(next.network(), next.state(), previous.eventCount() + next.eventCount());
+    }
+
+    private DenseOptimizer.Result readCommitted() {
+        DenseTrainingState trainingState = state.getTrainingState();
+        return new DenseOptimizer.Result(
+                requireNonNullElseGet(state.getNetwork(), () -> DenseNetwork.createInitial(context.getSchema(), context.modelSettings())),
+                trainingState.getOptimizerState(),
+                trainingState.getEventCount());
     }
 
     private static void setColumns(Step.Builder step, ByteString network, ByteString optimizerState, long eventCount) {

@@ -46,6 +46,11 @@ record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder
     }
 
     @Override
+    public void buildDeferringStep(Step.Builder step) {
+        delegate.buildDeferringStep(step.setOperationState(copy.getLastStep().getOperationState()));
+    }
+
+    @Override
     public boolean buildOperationStep(RowOperation operation, Step.Builder step) {
         OperationState.Builder state =
                 step.setOperationState(copy.getLastStep().getOperationState()).getOperationStateBuilder();

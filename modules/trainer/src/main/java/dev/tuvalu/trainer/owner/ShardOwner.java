@@ -282,7 +282,7 @@ final class ShardOwner {
         }
         boolean isDeferred = tryDeferGradients();
         if (isDeferred) {
-            next.setOperationState(copy.getLastStep().getOperationState());
+            builder.buildDeferringStep(next);
         } else if (operation == null) {
             builder.buildStep(next);
         } else if (builder.buildOperationStep(operation, next)) {

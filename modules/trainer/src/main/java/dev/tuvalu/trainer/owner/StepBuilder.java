@@ -36,6 +36,11 @@ interface StepBuilder {
     /** Sets the step's row and optimizer columns and forgets the gradients. The state is not changed. */
     void buildStep(Step.Builder step);
 
+    /** Builds a step of the dense shard that changes nothing, and keeps the gradients' effect for the next {@link #buildStep}. */
+    default void buildDeferringStep(Step.Builder step) {
+        throw new UnsupportedOperationException("Only the dense shard defers gradients");
+    }
+
     /**
      * Sets the columns of a step of {@code operation}, while the builder has no gradients. Returns false if the operation
      * needs a further step. The state is not changed.
