@@ -52,10 +52,8 @@ class StalledShardTest {
     void workersWaitForRowsThatNoTrainerCanSupply() {
         var scenario = Scenario.startIdle(ClusterSpec.DEFAULT);
         for (SimulatedNode trainer : scenario.cluster.listNodes(Role.TRAINER)) {
-            scenario.network.dropRequests(
-                    trainer.getProcess(),
-                    request -> request instanceof ReadRowsRequest read
-                            && read.getShardsList().contains(0));
+            // Each of the three trainers lacks a copy of some shard.
+            scenario.network.dropRequests(trainer.getProcess(), ReadRowsRequest.class::isInstance);
         }
 
         Token token = scenario.sendBatch(LongStream.range(0, 100).toArray());
