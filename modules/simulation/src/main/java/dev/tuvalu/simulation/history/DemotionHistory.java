@@ -3,7 +3,8 @@ package dev.tuvalu.simulation.history;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.skip.DemotionStore;
 import java.nio.ByteOrder;
-import java.nio.LongBuffer;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,15 +16,12 @@ final class DemotionHistory {
     private final Map<Long, NavigableMap<Long, long[]>> demotionsByUserHash = new HashMap<>();
 
     void addStep(Step step) {
-        LongBuffer words = step.getSkips()
-                .getDemotions()
-                .asReadOnlyByteBuffer()
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .asLongBuffer();
-        while (words.hasRemaining()) {
-            long userHash = words.get();
-            var tags = new long[(int) words.get()];
-            words.get(tags);
+        ByteBuffer bytes = step.getSkips().getDemotions().asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        while (bytes.hasRemaining()) {
+            long userHash = bytes.getLong();
+            int count = bytes.get();
+            var tags = new long[count >= 0 ? count : (count & 0x7F) | bytes.get() << 7];
+            Arrays.setAll(tags, _ -> Integer.toUnsignedLong(bytes.getInt()) | Byte.toUnsignedLong(bytes.get()) << Integer.SIZE);
             demotionsByUserHash.computeIfAbsent(userHash, _ -> new TreeMap<>()).put(step.getVersion(), tags);
         }
     }
