@@ -1,10 +1,10 @@
 package dev.tuvalu.shard;
 
-import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.log.EntryWindow;
 import dev.tuvalu.shard.ShardCopy.TimedStep;
 import dev.tuvalu.shard.proto.FollowRequest;
+import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.shard.proto.StepMessage;
 import java.util.ArrayList;
 import java.util.List;

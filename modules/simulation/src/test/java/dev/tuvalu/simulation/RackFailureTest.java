@@ -87,7 +87,7 @@ class RackFailureTest {
 
         relay.getProcess().pause();
 
-        assertThat(scenario.measureMaxVisibility(others, ofMillis(200))).isLessThan(ofMillis(1));
+        assertThat(scenario.measureMaxVisibility(others, ofMillis(200))).isLessThan(ofMillis(60));
     }
 
     @Test

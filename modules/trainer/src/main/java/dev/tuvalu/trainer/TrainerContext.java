@@ -1,7 +1,5 @@
 package dev.tuvalu.trainer;
 
-import dev.tuvalu.shard.ShardReadView;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import dev.tuvalu.core.cluster.Cluster;
@@ -16,6 +14,7 @@ import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.shard.ShardReadView;
 import dev.tuvalu.shard.read.FreshnessProof;
 import dev.tuvalu.shard.read.PeerRowReader;
 import dev.tuvalu.trainer.proto.Push;
@@ -27,6 +26,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the workers and shards of one trainer share. */
 public record TrainerContext(
@@ -36,7 +36,7 @@ public record TrainerContext(
         TrainerSettings settings,
         Supplier<ModelSettings> modelSettingsSupplier,
         IntFunction<FreshnessProof> proofsByShard,
-IntFunction<@Nullable ShardReadView> viewsByShard) {
+        IntFunction<@Nullable ShardReadView> viewsByShard) {
     /** The stream from a worker to an owner. */
     public static final RpcMethod<Push, PushProgress> PUSH =
             new RpcMethod<>("Push", Push.parser(), PushProgress.parser(), RpcMethod.TrafficClass.STREAM);

@@ -62,7 +62,8 @@ public final class TrainerNode {
                 storage,
                 TrainerSettings.fromConfig(node.config()),
                 node.liveConfig().followConfig(ModelSettings::fromConfig),
-                this::getProof, store::findReadView);
+                this::getProof,
+                store::findReadView);
         this.logServer = new DeltaLogServer(node.transport());
         this.memory = memory;
         this.diskSampler = new DiskSampler(node.getNanos());

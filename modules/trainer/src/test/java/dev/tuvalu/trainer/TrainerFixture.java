@@ -70,7 +70,8 @@ public final class TrainerFixture {
                 process.getStorage(),
                 TrainerSettings.fromConfig(config),
                 node.liveConfig().followConfig(ModelSettings::fromConfig),
-                _ -> new FreshnessProof(0, node.getNanos(), node.getNanos()), _ -> null);
+                _ -> new FreshnessProof(0, node.getNanos(), node.getNanos()),
+                _ -> null);
     }
 
     /** Makes the peer accept the streams of {@code method}, and returns the growing list of them. */

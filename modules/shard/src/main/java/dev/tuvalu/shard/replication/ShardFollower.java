@@ -1,6 +1,5 @@
 package dev.tuvalu.shard.replication;
 
-import dev.tuvalu.shard.proto.Step;
 import com.google.common.collect.ImmutableList;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -15,6 +14,7 @@ import dev.tuvalu.shard.proto.FollowRequest;
 import dev.tuvalu.shard.proto.LagReport;
 import dev.tuvalu.shard.proto.ReadStepsRequest;
 import dev.tuvalu.shard.proto.ReadStepsResponse;
+import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.shard.proto.StepMessage;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -203,8 +203,8 @@ public final class ShardFollower {
                         .build());
         timers.addSteps(message, copy);
         Step lastStep = message.getStepsList().getLast();
-hedge.setStreamVersion(lastStep.getVersion());
-deadline.recordSteps(message.getStepsCount(), lastStep.getClockMillis());
+        hedge.setStreamVersion(lastStep.getVersion());
+        deadline.recordSteps(message.getStepsCount(), lastStep.getClockMillis());
         if (!recordProgress()) {
             return;
         }

@@ -53,14 +53,14 @@ final class SourceProber {
             Cluster cluster,
             ShardCopy copy,
             SourceSelector selector,
-StepHedge hedge,
+            StepHedge hedge,
             EventLoop scope,
             Consumer<String> changeSource) {
         this.name = name;
         this.cluster = cluster;
         this.copy = copy;
         this.selector = selector;
-this.hedge = hedge;
+        this.hedge = hedge;
         this.scope = scope;
         this.changeSource = changeSource;
     }

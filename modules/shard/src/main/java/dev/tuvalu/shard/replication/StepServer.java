@@ -1,6 +1,5 @@
 package dev.tuvalu.shard.replication;
 
-import java.util.List;
 import dev.tuvalu.core.runtime.ClosedStream;
 import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.core.runtime.Timing;
@@ -11,6 +10,7 @@ import dev.tuvalu.shard.ShardReadView;
 import dev.tuvalu.shard.StepPublisher;
 import dev.tuvalu.shard.proto.AwaitVersionRequest;
 import dev.tuvalu.shard.proto.AwaitVersionResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -45,14 +45,19 @@ public final class StepServer {
             return CompletableFuture.completedFuture(AwaitVersionResponse.getDefaultInstance());
         }
         // The window is confined to the copy's loop.
-return copy.awaitReadView(readView -> readView.version() >= request.getMinVersion(), Timing.MIN_STREAM_TIMEOUT)
-                .thenApplyAsync(_ -> {
-                    ShardReadView readView = copy.getReadView();
-                    return AwaitVersionResponse.newBuilder()
-.addAllSteps(request.getWithSteps() ? copy.getPublisher().readSteps(request.getMinVersion() - 1) : List.of())
-                            .setVersion(readView == null ? 0 : readView.version())
-                            .addAllRelayPath(copy.getPublisher().getRelayPath())
-                            .build();
-}, copy.getLoop()::execute);
+        return copy.awaitReadView(readView -> readView.version() >= request.getMinVersion(), Timing.MIN_STREAM_TIMEOUT)
+                .thenApplyAsync(
+                        _ -> {
+                            ShardReadView readView = copy.getReadView();
+                            return AwaitVersionResponse.newBuilder()
+                                    .addAllSteps(
+                                            request.getWithSteps()
+                                                    ? copy.getPublisher().readSteps(request.getMinVersion() - 1)
+                                                    : List.of())
+                                    .setVersion(readView == null ? 0 : readView.version())
+                                    .addAllRelayPath(copy.getPublisher().getRelayPath())
+                                    .build();
+                        },
+                        copy.getLoop());
     }
 }

@@ -38,7 +38,9 @@ final class StepTimers {
         }
         for (int index = 0; index < message.getStepsCount(); index++) {
             Step step = message.getSteps(index);
-if (step.getVersion() <= copy.getVersion()) { continue; }
+            if (step.getVersion() <= copy.getVersion()) {
+                continue;
+            }
             long ageNanos = transitNanos + TimeUnit.MICROSECONDS.toNanos(message.getStepAgeMicros(index));
             copy.addStep(step, arrivalNanos - ageNanos);
             if (copy.isComplete() && !step.getRows().isEmpty()) {

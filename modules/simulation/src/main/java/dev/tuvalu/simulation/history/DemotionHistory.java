@@ -2,8 +2,8 @@ package dev.tuvalu.simulation.history;
 
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.skip.DemotionStore;
-import java.nio.ByteOrder;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -21,7 +21,9 @@ final class DemotionHistory {
             long userHash = bytes.getLong();
             int count = bytes.get();
             var tags = new long[count >= 0 ? count : (count & 0x7F) | bytes.get() << 7];
-            Arrays.setAll(tags, _ -> Integer.toUnsignedLong(bytes.getInt()) | Byte.toUnsignedLong(bytes.get()) << Integer.SIZE);
+            Arrays.setAll(
+                    tags,
+                    _ -> Integer.toUnsignedLong(bytes.getInt()) | Byte.toUnsignedLong(bytes.get()) << Integer.SIZE);
             demotionsByUserHash.computeIfAbsent(userHash, _ -> new TreeMap<>()).put(step.getVersion(), tags);
         }
     }

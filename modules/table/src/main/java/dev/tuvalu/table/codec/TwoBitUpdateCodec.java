@@ -2,6 +2,7 @@ package dev.tuvalu.table.codec;
 
 import static dev.tuvalu.table.codec.SmallFloats.SCALE_MANTISSA_BITS;
 import static dev.tuvalu.table.codec.UpdateRounder.FLOATS;
+import static dev.tuvalu.table.codec.UpdateRounder.INTS;
 import static dev.tuvalu.table.memory.RowFormat.SHORTS;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.ADD;
@@ -102,8 +103,9 @@ record TwoBitUpdateCodec(int dimension) implements UpdateCodec {
 
     /** Writes the codes of {@code update}, and returns their scale in the unit of {@code update * factor}. */
     private float writeCodes(float[] update, float factor, byte[] output, int offset) {
-        int magnitudeSum = 0;
-        int squareSum = 0;
+        // A reduction takes longer than all other operations on a vector, so each sum has one.
+        IntVector magnitudeSums = IntVector.zero(INTS);
+        IntVector squareSums = IntVector.zero(INTS);
         for (int index = 0; index != update.length; index += FLOATS.length()) {
             IntVector magnitudes = FloatVector.fromArray(FLOATS, update, index)
                     .abs()
@@ -111,10 +113,11 @@ record TwoBitUpdateCodec(int dimension) implements UpdateCodec {
                     .add(ROUNDING_ADDEND)
                     .reinterpretAsInts()
                     .and(2 * MAX_MAGNITUDE - 1);
-            magnitudeSum += magnitudes.reduceLanes(ADD);
-            squareSum += magnitudes.mul(magnitudes).reduceLanes(ADD);
+            magnitudeSums = magnitudeSums.add(magnitudes);
+            squareSums = squareSums.add(magnitudes.mul(magnitudes));
         }
-        int largeSum = 0;
+        int magnitudeSum = magnitudeSums.reduceLanes(ADD);
+        IntVector largeSums = IntVector.zero(INTS);
         for (int index = 0; index != update.length; index += FLOATS.length()) {
             FloatVector values = FloatVector.fromArray(FLOATS, update, index);
             IntVector magnitudes = values.abs()
@@ -125,7 +128,7 @@ record TwoBitUpdateCodec(int dimension) implements UpdateCodec {
             // For a normal distribution the best threshold is the standard deviation, which is 5/4 of the mean
             // magnitude.
             VectorMask<Integer> isLarge = magnitudes.mul(4 * dimension).compare(GT, 5 * magnitudeSum);
-            largeSum += magnitudes.reduceLanes(ADD, isLarge);
+            largeSums = largeSums.add(magnitudes, isLarge);
             int positiveBits = (int) values.compare(GT, 0).toLong();
             int lowBits = ~(positiveBits ^ (int) isLarge.toLong());
             // Every vector has a multiple of four lanes, so its codes start at a byte.
@@ -134,7 +137,7 @@ record TwoBitUpdateCodec(int dimension) implements UpdateCodec {
                     offset + CODES_OFFSET + index * BITS / Byte.SIZE,
                     Integer.expand(positiveBits, LOW_CODE_BITS << 1) | Integer.expand(lowBits, LOW_CODE_BITS));
         }
-        return (float) squareSum / Math.max(1, magnitudeSum + 2 * largeSum);
+        return (float) squareSums.reduceLanes(ADD) / Math.max(1, magnitudeSum + 2 * largeSums.reduceLanes(ADD));
     }
 
     /** No code means "no change", so a weight at its limit could not saturate, but only move against its update. */

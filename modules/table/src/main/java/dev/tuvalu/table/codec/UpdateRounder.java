@@ -27,7 +27,7 @@ public final class UpdateRounder {
     private static final int PADDING_LEVELS = 16;
 
     static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
-    private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
+    static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
     private static final VectorSpecies<Short> SHORTS =
             VectorSpecies.of(short.class, VectorShape.forBitSize(FLOATS.vectorBitSize() / 2));
     /** Intermediate values are integers with this many bits below one level. */
@@ -62,15 +62,16 @@ public final class UpdateRounder {
 
     /** Takes the next update to round, and returns its largest change of an embedding weight in fixed-point units. */
     public float loadUpdate(float[] values) {
-        int maxBits = 0;
+        IntVector maxima = IntVector.zero(INTS);
         for (int index = 0; index != vectorBound; index += FLOATS.length()) {
             // Works on the bits, because a floating-point minimum takes several instructions to order NaN and zeros.
             IntVector bits = FloatVector.fromArray(FLOATS, values, index).reinterpretAsInts();
             IntVector magnitudes = bits.and(Integer.MAX_VALUE);
             IntVector limited = magnitudes.min(MAX_UPDATE_BITS).blend(0, magnitudes.compare(GE, INFINITY_BITS));
             limited.or(bits.and(Integer.MIN_VALUE)).reinterpretAsFloats().intoArray(update, index);
-            maxBits = Math.max(maxBits, limited.reduceLanes(MAX));
+            maxima = maxima.max(limited);
         }
+        int maxBits = maxima.reduceLanes(MAX);
         for (int index = vectorBound; index < dimension; index++) {
             update[index] = limitUpdate(values[index]);
             maxBits = Math.max(maxBits, Float.floatToRawIntBits(Math.abs(update[index])));

@@ -20,8 +20,8 @@ public final class DemotionStore {
 
     /** Few users have more demotions. */
     private static final int MIN_WIDTH = 2;
-/** More locks would not stay in the writer's cache. */
-private static final int MAX_LOCKS = 32;
+    /** More locks would not stay in the writer's cache. */
+    private static final int MAX_LOCKS = 32;
 
     private static final class Link {
         final long version;
@@ -152,9 +152,8 @@ private static final int MAX_LOCKS = 32;
         }
         long key = records.getWords()[offset];
         int slot = prefetcher.findSlot(key, index);
-return segments.getBlock(key).readRecord(slot, record);
+        return segments.getBlock(key).readRecord(slot, record);
     }
-
 
     private void addLink(Link link) {
         lastLink.next = link;
@@ -174,7 +173,7 @@ return segments.getBlock(key).readRecord(slot, record);
         if (!lock.validate(stamp)) {
             stamp = lock.readLock();
             try {
-              demotions = readRecord(segments.getBlock(userHash), userHash);
+                demotions = readRecord(segments.getBlock(userHash), userHash);
             } finally {
                 lock.unlockRead(stamp);
             }

@@ -37,13 +37,18 @@ final class PreparedHistories {
         return encodedSwipes == swipes && !swipes.isEmpty();
     }
 
-    void writeHistories(RecordMaps histories, long clockMillis) {
+    void writeHistories(RecordMaps histories, RecordPrefetcher prefetcher, long clockMillis) {
         long[] words = records.getWords();
         unwrittenOffsets.clear();
         for (int offset = 0, index = 0; offset < records.getSize(); offset = records.findNextRecord(offset), index++) {
+            if (index % RecordPrefetcher.BATCH_SIZE == 0) {
+                // The processor overlaps the cache misses of loads, but hardly those of stores.
+                prefetcher.prefetchSlots(records, offset, slots, index);
+            }
             int start = offset + RECORD_HEADER;
             words[start] = SkipHistory.setClock(words[start], clockMillis);
-            if (!histories.getBlock(words[offset]).tryWriteRecord(slots.getValue(index), words, start, (int) words[offset + 1])) {
+            if (!histories.getBlock(words[offset]).tryWriteRecord(slots.getValue(index), words, start, (int)
+                    words[offset + 1])) {
                 unwrittenOffsets.addValue(offset);
             }
         }

@@ -67,7 +67,8 @@ record RecordMap(RecordMaps maps, int number) {
     /** Returns the used slots, in an order that differs between processes. */
     IntStream streamSlots() {
         RecordBlock block = getBlock();
-        return IntStream.range(0, getSize() == 0 ? 0 : block.capacity() + 1).filter(slot -> block.getKeyField(slot) != 0);
+        return IntStream.range(0, getSize() == 0 ? 0 : block.capacity() + 1)
+                .filter(slot -> block.getKeyField(slot) != 0);
     }
 
     long getKey(int slot) {

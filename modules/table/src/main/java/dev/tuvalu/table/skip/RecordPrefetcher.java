@@ -1,5 +1,6 @@
 package dev.tuvalu.table.skip;
 
+import dev.tuvalu.table.memory.IntList;
 import dev.tuvalu.table.memory.NativeMemory;
 import java.lang.foreign.Arena;
 
@@ -59,6 +60,18 @@ final class RecordPrefetcher {
         int slot = slots[index & (BATCH_SIZE - 1)];
         // Each block has one short use, so that the compiler does not allocate it.
         return maps.getBlock(key).hasKey(slot, key) ? slot : maps.getBlock(key).findSlot(key);
+    }
+
+    /** Prefetches the records in the batch of {@code knownSlots} from {@code start}, whose keys begin at {@code startOffset} of {@code records}. */
+    void prefetchSlots(WordList records, int startOffset, IntList knownSlots, int start) {
+        int count = Math.min(knownSlots.getSize() - start, BATCH_SIZE);
+        for (int index = 0, offset = startOffset; index < count; index++, offset = records.findNextRecord(offset)) {
+            int slot = knownSlots.getValue(start + index);
+            addresses[index] = slot == RecordBlock.NO_SLOT
+                    ? PLACEHOLDER
+                    : maps.getBlock(records.getWords()[offset]).getWordAddress(slot, 0);
+        }
+        prefetchSink = loadAddresses(count, secondLoadOffset);
     }
 
     private void prefetchKeys(int count) {

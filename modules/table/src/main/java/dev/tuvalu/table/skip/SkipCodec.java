@@ -36,7 +36,8 @@ final class SkipCodec {
     /** Replaces the contents of {@code pairs}. */
     void decodeSwipes(ByteString encoded, WordList pairs) {
         int sizeBytes = loadInput(encoded);
-        checkArgument(sizeBytes % PAIR_BYTES == 0, "swipes have %s bytes; expected a multiple of %s", sizeBytes, PAIR_BYTES);
+        checkArgument(
+                sizeBytes % PAIR_BYTES == 0, "swipes have %s bytes; expected a multiple of %s", sizeBytes, PAIR_BYTES);
         pairs.clear();
         for (int offset = 0; offset < sizeBytes; offset += PAIR_BYTES) {
             pairs.addPair(Bytes.getLong(input, offset), readUnsigned(offset + Long.BYTES, ENTRY_BYTES));

@@ -34,7 +34,7 @@ public final class SkipEncoder {
     /** {@code ownerTime} is this node's current {@link dev.tuvalu.core.cluster.SwipeTime}. */
     public SkipChanges encodeSwipes(SkipStore store, SwipeList swipes, long ownerTime, SkipRetention retention) {
         startStep();
-store.getPreparedHistories().clear();
+        store.getPreparedHistories().clear();
         groups.groupSwipes(swipes);
         growingSegments.clear();
         continuedDemotions.clear();
@@ -52,7 +52,7 @@ store.getPreparedHistories().clear();
                     .setWindow(rule.window())
                     .setDuration(rule.duration())
                     .setOwnerTime(ownerTime);
-store.getPreparedHistories().setSwipes(changes.getSwipes());
+            store.getPreparedHistories().setSwipes(changes.getSwipes());
         }
         return changes.build();
     }
@@ -99,7 +99,7 @@ store.getPreparedHistories().setSwipes(changes.getSwipes());
     private void encodeUser(SkipStore store, SwipeList swipes, int firstPair, long ownerTime) {
         long userHash = swipes.getKey(firstPair);
         int slot = store.loadHistory(swipes, firstPair, history);
-if (slot == RecordBlock.NO_SLOT) {
+        if (slot == RecordBlock.NO_SLOT) {
             growingSegments.set((int) userHash & (store.getSegmentCount() - 1));
         }
         boolean canHaveDemotions = history.hadDemotions();
@@ -147,6 +147,8 @@ if (slot == RecordBlock.NO_SLOT) {
     }
 
     private SkipChanges.Builder finishStep() {
-        return SkipChanges.newBuilder().setHistories(histories.encode()).setDemotions(SkipCodec.encodeDemotions(demotions));
+        return SkipChanges.newBuilder()
+                .setHistories(histories.encode())
+                .setDemotions(SkipCodec.encodeDemotions(demotions));
     }
 }

@@ -91,7 +91,8 @@ final class SkipHistory {
 
     /** Returns the backing array, whose first {@link #getLength} words are the record as of {@code clockMillis}. */
     long[] finishRecord(long clockMillis, boolean hasDemotions) {
-        words[HEADER] = setClock((hasDemotions ? HAS_DEMOTIONS : 0) | (words[HEADER] & (HAS_DEMOTIONS - 1)), clockMillis);
+        words[HEADER] =
+                setClock((hasDemotions ? HAS_DEMOTIONS : 0) | (words[HEADER] & (HAS_DEMOTIONS - 1)), clockMillis);
         return words;
     }
 

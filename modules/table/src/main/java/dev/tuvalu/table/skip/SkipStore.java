@@ -8,10 +8,10 @@ import dev.tuvalu.core.data.KeyRanges;
 import dev.tuvalu.core.proto.SkipChanges;
 import dev.tuvalu.table.memory.TableAllocator;
 import dev.tuvalu.table.memory.TableMemory;
-import java.util.stream.IntStream;
 import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The skip records of one table, by segment. All methods belong to the table's writer thread, except {@link #getDemotions}. */
 public final class SkipStore {
@@ -19,7 +19,7 @@ public final class SkipStore {
     private final TableMemory memory;
     private final TableAllocator allocator;
     private final RecordMaps histories;
-private final PreparedHistories prepared = new PreparedHistories();
+    private final PreparedHistories prepared = new PreparedHistories();
     private final DemotionStore demotions;
     private final SkipHistory history = new SkipHistory();
     private final WordList historyRecords = new WordList();
@@ -52,7 +52,7 @@ private final PreparedHistories prepared = new PreparedHistories();
         demotions.applyRecords(version, demotionRecords, isSelected);
         // A step's swipes and its records of histories concern different users, so their order has no effect.
         if (prepared.isResultOf(changes.getSwipes())) {
-            prepared.writeHistories(histories, clockMillis);
+            prepared.writeHistories(histories, prefetcher, clockMillis);
         } else if (hasHistories && !changes.getSwipes().isEmpty()) {
             applySwipes(changes, clockMillis, isSelected);
         }
@@ -61,8 +61,8 @@ private final PreparedHistories prepared = new PreparedHistories();
         for (int offset = 0; offset < historyRecords.getSize(); offset = historyRecords.findNextRecord(offset)) {
             if (isSelected.test(words[offset])) {
                 historyRecords.writeRecord(offset, histories);
-}
-}
+            }
+        }
     }
 
     /** Returns the records of one segment, as the changes that write them to an empty one. */
@@ -108,7 +108,8 @@ private final PreparedHistories prepared = new PreparedHistories();
 
     /** Returns the same for the users in {@code range}, by the hashes of their keys. The range has this store's segment count. */
     public Map<Long, ByteString> encodeHistories(KeyRange range) {
-        return IntStream.range(range.getFirstSegment(), range.getEndSegment()).mapToObj(histories::selectMap)
+        return IntStream.range(range.getFirstSegment(), range.getEndSegment())
+                .mapToObj(histories::selectMap)
                 .flatMap(segment -> segment.streamSlots().mapToObj(segment::getKey))
                 .filter(key -> KeyRanges.containsHash(range, key))
                 .collect(Collectors.toMap(key -> key, this::encodeHistory));
@@ -116,11 +117,12 @@ private final PreparedHistories prepared = new PreparedHistories();
 
     /** Returns an upper bound of the size of all results of {@link #encodeHistory} in one segment. */
     public long estimateHistoryBytes(int number) {
-        return (long) selectHistories(number).getSize() * selectHistories(number).getSlotBytes();
+        return (long) selectHistories(number).getSize()
+                * selectHistories(number).getSlotBytes();
     }
 
     public void clear() {
-prepared.clear();
+        prepared.clear();
         for (int number = 0; number < histories.getSegmentCount(); number++) {
             demotions.replaceSegment(number, demotions.selectSegment(number)::clear);
             selectHistories(number).clear();
@@ -132,8 +134,8 @@ prepared.clear();
     }
 
     PreparedHistories getPreparedHistories() {
-return prepared;
-}
+        return prepared;
+    }
 
     TableMemory getMemory() {
         return memory;
@@ -164,7 +166,7 @@ return prepared;
 
     private void applySwipes(SkipChanges changes, long clockMillis, LongPredicate isSelected) {
         var rule = new SkipRule(changes.getWindow(), changes.getDuration());
-codec.decodeSwipes(changes.getSwipes(), swipes.getPairs());
+        codec.decodeSwipes(changes.getSwipes(), swipes.getPairs());
         long time = 0;
         for (int pair = 0; pair < swipes.getPairCount(); pair++) {
             prefetchHistories(swipes, pair);

@@ -58,7 +58,8 @@ final class WordList {
 
     /** Writes the record at {@code offset} to its map. */
     void writeRecord(int offset, RecordMaps target) {
-        target.selectMap(words[offset]).writeRecord(words[offset], words, offset + RECORD_HEADER, (int) words[offset + 1]);
+        target.selectMap(words[offset])
+                .writeRecord(words[offset], words, offset + RECORD_HEADER, (int) words[offset + 1]);
     }
 
     void addEncoded(ByteBuffer bytes) {

@@ -34,7 +34,8 @@ final class WordVectors {
     static int readWords(long address, int width, long[] target) {
         if (width != VECTOR_WIDTH) {
             int length = 0;
-            for (long word; length < width && (word = NativeMemory.getLong(address + (long) length * Long.BYTES)) != 0; ) {
+            for (long word;
+                    length < width && (word = NativeMemory.getLong(address + (long) length * Long.BYTES)) != 0; ) {
                 target[length++] = word;
             }
             return length;

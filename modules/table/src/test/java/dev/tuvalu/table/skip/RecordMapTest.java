@@ -28,8 +28,8 @@ class RecordMapTest {
                     expected.put(key, words);
                 }
                 var record = new long[16];
-                expected.forEach((key, words) -> assertThat(
-                                Arrays.copyOf(record, map.getBlock().readRecord(map.getBlock().findSlot(key), record)))
+                expected.forEach((key, words) -> assertThat(Arrays.copyOf(
+                                record, map.getBlock().readRecord(map.getBlock().findSlot(key), record)))
                         .isEqualTo(words));
                 expected.values().removeIf(words -> words.length == 0);
                 assertThat(map.streamSlots().mapToLong(map::getKey))

@@ -91,7 +91,7 @@ class SkipStoreTest {
             owner.importSegment(segment, owner.exportSegment(segment, true));
             owner.getDemotions().publishChanges();
             assertThat(replica.digestDemotions(segment)).isEqualTo(owner.digestDemotions(segment));
-assertThat(standby.digestHistories(segment)).isEqualTo(owner.digestHistories(segment));
+            assertThat(standby.digestHistories(segment)).isEqualTo(owner.digestHistories(segment));
             for (int user = 0; user < 12; user++) {
                 List<Long> expected = computeExpectedDemotions(swipes.subList(0, end), user);
                 assertThat(readDemotions(user)).isEqualTo(expected);
@@ -150,7 +150,9 @@ assertThat(standby.digestHistories(segment)).isEqualTo(owner.digestHistories(seg
                 replica.applyChanges(
                         next,
                         0,
-                        SkipChanges.newBuilder().setDemotions(SkipCodec.encodeDemotions(records)).build(),
+                        SkipChanges.newBuilder()
+                                .setDemotions(SkipCodec.encodeDemotions(records))
+                                .build(),
                         _ -> true);
                 publishedVersion.set(next);
                 replica.getDemotions().publishChanges();

@@ -103,13 +103,14 @@ final class Checkpointer {
 
     /** Returns whether the delta logs have outgrown the free space, which ingest's refusals would not return. */
     private boolean isDiskShort() {
-        if (logBytes < Math.max(MIN_EARLY_TRIGGER_BYTES, previousSizeBytes / 2) || loop.getNanos() - diskCheckNanos < 0) {
+        if (logBytes < Math.max(MIN_EARLY_TRIGGER_BYTES, previousSizeBytes / 2)
+                || loop.getNanos() - diskCheckNanos < 0) {
             return false;
         }
         diskCheckNanos = loop.getNanos() + DISK_CHECK_INTERVAL.toNanos();
         return DiskBudget.fromStatus(ledgers.getStatus())
-                        .filter(budget -> budget.availableBytes() < (logBytes + previousSizeBytes) * shardCount)
-                        .isPresent();
+                .filter(budget -> budget.availableBytes() < (logBytes + previousSizeBytes) * shardCount)
+                .isPresent();
     }
 
     private static Counter createCounter(TrainerContext context, String result) {

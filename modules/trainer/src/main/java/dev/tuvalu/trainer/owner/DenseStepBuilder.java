@@ -1,7 +1,7 @@
 package dev.tuvalu.trainer.owner;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElseGet;
+
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.api.v1.RowOperation;
@@ -13,6 +13,7 @@ import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.trainer.TrainerContext;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the steps of the dense shard, each of which has a whole network or none. */
 final class DenseStepBuilder implements StepBuilder {
@@ -76,7 +77,9 @@ final class DenseStepBuilder implements StepBuilder {
     private DenseOptimizer.Result readCommitted() {
         DenseTrainingState trainingState = state.getTrainingState();
         return new DenseOptimizer.Result(
-                requireNonNullElseGet(state.getNetwork(), () -> DenseNetwork.createInitial(context.getSchema(), context.modelSettings())),
+                requireNonNullElseGet(
+                        state.getNetwork(),
+                        () -> DenseNetwork.createInitial(context.getSchema(), context.modelSettings())),
                 trainingState.getOptimizerState(),
                 trainingState.getEventCount());
     }

@@ -1,6 +1,5 @@
 package dev.tuvalu.trainer.worker;
 
-import dev.tuvalu.shard.read.MemoryRowReader;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Backoff;
@@ -15,6 +14,7 @@ import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.learning.QualityMonitor;
 import dev.tuvalu.model.learning.TrainingBatch;
 import dev.tuvalu.shard.LogPosition;
+import dev.tuvalu.shard.read.MemoryRowReader;
 import dev.tuvalu.shard.read.PeerRowReader;
 import dev.tuvalu.shard.read.ReadOptions;
 import dev.tuvalu.shard.read.RowRead;
