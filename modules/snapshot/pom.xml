@@ -17,5 +17,10 @@
       <artifactId>tuvalu-dataset</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tuvalu</groupId>
+      <artifactId>tuvalu-shard</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

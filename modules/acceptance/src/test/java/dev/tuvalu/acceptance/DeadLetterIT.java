@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tuvalu.api.SourceNames;
+import com.google.common.base.Splitter;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.client.TuvaluClient;
@@ -13,7 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -108,7 +108,7 @@ class DeadLetterIT {
         assertThat(readEventCounts()).containsOnly(1L);
     }
 
-    /** Kills one consumer after its batch and before its dead letters, and another after those and before their confirmation. */
+    /** Kills one consumer after its batch and before its dead letters, and undoes the confirmation with which the next one follows those. */
     private void consumeWithKills(String topic) throws Exception {
         // No dead letter is sent for as long as its producer lingers.
         consumers.addKafkaProperties("linger.ms=600000", "delivery.timeout.ms=900000", "batch.size=1000000");
@@ -120,25 +120,23 @@ class DeadLetterIT {
 
         consumers.addKafkaProperties("linger.ms=0");
         try (TuvaluClient client = cluster.connectClient()) {
-            // A hold refuses the confirmation.
-            String hold = SourceNames.formatHold("test");
-            Runnable renewHold = () -> client.updateSources(UpdateSourcesRequest.newBuilder()
-                            .setBatchId(UUID.randomUUID().toString())
-                            .addSources(Source.newBuilder().setName(hold))
-                            .build())
-                    .join();
-            renewHold.run();
-            Process beforeConfirmation = consumers.startConsumer(topic, "feed", "--skip-invalid");
-            await().atMost(Duration.ofMinutes(2)).until(() -> {
-                renewHold.run();
-                return broker.readFirstPartition(topic + ".invalid").size() >= unreportedCount;
-            });
-            beforeConfirmation.destroyForcibly().onExit().join();
+            List<Source> unconfirmed = client.listSources().join().getSourcesList().stream()
+                    .filter(source -> source.getRejectedRecordsCount() > 0)
+                    .toList();
+            consumeUntil(
+                    topic,
+                    unconfirmed.stream()
+                            .map(source -> Splitter.on('/')
+                                            .splitToList(source.getName())
+                                            .get(2) + "=" + source.getOffset())
+                            .collect(Collectors.joining(",")));
+            assertThat(broker.readFirstPartition(topic + ".invalid")).hasSizeGreaterThanOrEqualTo(unreportedCount);
             client.updateSources(UpdateSourcesRequest.newBuilder()
-                            .setBatchId("release-" + topic)
-                            .addRemovedNames(hold)
+                            .setBatchId("unconfirm-" + topic)
+                            .addAllSources(unconfirmed)
                             .build())
                     .join();
+            assertThat(countUnreportedRecords()).isEqualTo(unreportedCount);
         }
 
         consumeUntil(topic, "end");

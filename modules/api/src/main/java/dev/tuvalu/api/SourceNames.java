@@ -1,7 +1,6 @@
 package dev.tuvalu.api;
 
 import dev.tuvalu.api.v1.Source;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,9 +14,6 @@ import java.util.stream.Collectors;
 
 /** Older stored formats have only the fingerprint of a source, which stands for its name until its next batch. */
 public final class SourceNames {
-    /** A hold ends this long after its latest update, or after the latest takeover of the partition. */
-    public static final Duration HOLD_TIMEOUT = Duration.ofSeconds(20);
-
     /** The pseudo-source whose removal ends the refusal of batches after a loss of fingerprints. */
     public static final String LOST_FINGERPRINTS_MARKER = "#fingerprints-lost";
 
@@ -32,12 +28,8 @@ public final class SourceNames {
 
     private SourceNames() {}
 
-    /** Returns a pseudo-source whose update makes every partition refuse the batches of all sources, until its removal or timeout. */
-    public static String formatHold(String id) {
-        return HOLD_PREFIX + id;
-    }
-
-    public static boolean isHold(String name) {
+    /** Returns whether an earlier release stored this pseudo-source to pause all sources during a snapshot. It has no effect. */
+    public static boolean isLegacyHold(String name) {
         return name.startsWith(HOLD_PREFIX);
     }
 
@@ -65,7 +57,7 @@ public final class SourceNames {
 
     /** Returns whether {@code name} is a placeholder or a pseudo-source, which no batch may have as its source. */
     public static boolean isReserved(String name) {
-        return isPlaceholder(name) || isHold(name) || isMarker(name) || isLostOffsetsMarker(name);
+        return isPlaceholder(name) || isLegacyHold(name) || isMarker(name) || isLostOffsetsMarker(name);
     }
 
     /** Returns a time before which the model may have trained records of sources that have no offset. */

@@ -1,13 +1,20 @@
 package dev.tuvalu.cli;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.CreateCutRequest;
+import dev.tuvalu.api.v1.Cut;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SnapshotSteps;
+import dev.tuvalu.api.v1.SnapshotStepsRequest;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
@@ -15,43 +22,46 @@ import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.NodeProbe;
 import dev.tuvalu.client.ClientSettings;
-import dev.tuvalu.loadgen.audit.ShardCopies;
 import dev.tuvalu.loadgen.connection.Calls;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
 import dev.tuvalu.monitoring.HealthCause;
 import dev.tuvalu.monitoring.OverviewCollector;
 import dev.tuvalu.snapshot.ClusterModel;
-import java.io.Closeable;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Reaches a cluster's model through the public interface. A failed read is repeated on any trainer that has the shard. */
 final class RemoteModel implements ClusterModel, AutoCloseable {
+    /** A failed cut may have held the other shards, so they train for at least this long before the next one. */
+    private static final long MIN_CUT_RETRY_MILLIS = 1000;
+
+    private static final Duration MAX_REPLICA_AGE = Duration.ofMillis(400);
+
     private final ClientSettings settings;
     private final GrpcConnection connection;
     private final Duration timeout;
     private final OperationSender sender;
-    private final Map<Integer, Topology.Node> trainersByShard = new ConcurrentHashMap<>();
+    private final ReplicaPacer pacer;
+    private final TrainerSelector copies;
+    private final TrainerSelector owners;
 
     /** Sends one operation at a time, which keeps their order. */
     RemoteModel(ClusterEndpoint endpoint, Duration timeout) {
-        this(endpoint, timeout, 1);
-    }
-
-    RemoteModel(ClusterEndpoint endpoint, Duration timeout, int windowSize) {
         this.settings = endpoint.createCommandSettingsBuilder()
                 .setIngestTimeout(timeout)
                 .build();
         this.connection = new GrpcConnection(endpoint.seedUrls(), settings);
         this.timeout = timeout;
-        this.sender = new OperationSender(connection, connection::sendOperation, timeout, windowSize);
+        this.pacer = new ReplicaPacer(connection, MAX_REPLICA_AGE, timeout);
+        this.copies = new TrainerSelector(connection, Set.of("owner", "standby"));
+        this.owners = new TrainerSelector(connection, Set.of("owner"));
+        this.sender = new OperationSender(connection, connection::sendOperation, timeout);
     }
 
     @Override
@@ -61,36 +71,68 @@ final class RemoteModel implements ClusterModel, AutoCloseable {
 
     @Override
     public String createBarrier() {
-        return Calls.retryUntilSuccess(timeout, () -> Calls.waitForResult(connection.createBarrier()));
+        return retryCall(() -> connection.createBarrier());
     }
 
     @Override
     public SnapshotPart readPart(SnapshotPartRequest request) {
+        return retryCall(() -> copies.callTrainer(request.getShard(), trainer -> trainer.readSnapshotPart(request)));
+    }
+
+    @Override
+    public SnapshotSteps readSteps(SnapshotStepsRequest request) {
+        return retryCall(() -> copies.callTrainer(request.getShard(), trainer -> trainer.readSnapshotSteps(request)));
+    }
+
+    @Override
+    public Cut createCut(String minToken) {
+        var request = CreateCutRequest.newBuilder().setMinToken(minToken).build();
         return Calls.retryUntilSuccess(timeout, () -> {
-            Topology.Node trainer = Objects.requireNonNullElseGet(
-                    trainersByShard.remove(request.getShard()), () -> selectTrainer(request.getShard()));
-            SnapshotPart part = Calls.waitForResult(connection.readSnapshotPart(trainer, request));
-            trainersByShard.put(request.getShard(), trainer);
-            return part;
+            try {
+                return Calls.waitForResult(
+                        owners.callTrainer(getTopology().getShardCount(), trainer -> trainer.createCut(request)));
+            } catch (TuvaluException error) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(
+                        ThreadLocalRandom.current().nextLong(MIN_CUT_RETRY_MILLIS, 2 * MIN_CUT_RETRY_MILLIS)));
+                throw new TuvaluException(
+                        error.getCode(), "The shards could not be aligned at one cut: " + error.getMessage(), error);
+            }
         });
     }
 
     @Override
+    public Optional<SourceList> listSourcesAt(String cutToken) {
+        return retryCall(() -> {
+            List<Topology.Node> nodes = listIngestNodes();
+            return connection
+                    .getNodeClient(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())))
+                    .listSourcesAt(cutToken)
+                    .thenApply(Optional::of)
+                    .exceptionallyCompose(error -> Calls.getErrorCode(error) == ErrorCode.STALE
+                            ? CompletableFuture.completedFuture(Optional.empty())
+                            : CompletableFuture.failedFuture(error));
+        });
+    }
+
+    @Override
+    public RestoreRowsResponse restoreRows(RestoreRowsRequest request) {
+        return retryCall(() -> callOwner(request));
+    }
+
+    @Override
+    public CompletableFuture<RestoreRowsResponse> startRestoreRows(RestoreRowsRequest request) {
+        pacer.waitForReplicas();
+        return callOwner(request);
+    }
+
+    @Override
     public SourceList listSources() {
-        return Calls.retryUntilSuccess(timeout, () -> Calls.waitForResult(connection.listSources()));
+        return retryCall(() -> connection.listSources());
     }
 
     @Override
     public TokenResponse updateSources(UpdateSourcesRequest request) {
-        return Calls.retryUntilSuccess(timeout, () -> Calls.waitForResult(connection.updateSources(request)));
-    }
-
-    @Override
-    public Closeable holdSources() {
-        var hold = SourceHold.acquireHold(connection::updateSources, this::createBarrier, SourceHold.RENEWAL_INTERVAL);
-        // After SIGINT or SIGTERM, consumers would otherwise wait for the hold's timeout.
-        Runtime.getRuntime().addShutdownHook(new Thread(hold::close, "shutdown"));
-        return hold;
+        return retryCall(() -> connection.updateSources(request));
     }
 
     @Override
@@ -114,8 +156,7 @@ final class RemoteModel implements ClusterModel, AutoCloseable {
 
     @Override
     public boolean reportsIncompleteRestore() {
-        List<String> urls = Lists.transform(connection.listReadyNodes("ingest"), Topology.Node::getUrl);
-        Calls.checkAvailable(!urls.isEmpty(), "No ingest node is ready");
+        List<String> urls = Lists.transform(listIngestNodes(), Topology.Node::getUrl);
         return NodeProbe.fetchHealth(urls, settings).getReasonsList().stream()
                 .anyMatch(HealthCause.RESTORE_INCOMPLETE::matches);
     }
@@ -134,17 +175,17 @@ final class RemoteModel implements ClusterModel, AutoCloseable {
         connection.close();
     }
 
-    /** The statuses of all trainers also serve the first reads of the other shards. */
-    private Topology.Node selectTrainer(int shard) {
-        var selected = new HashMap<Integer, Topology.Node>();
-        Multimaps.asMap(ShardCopies.fetchCopies(connection, Set.of("trainer")).byShard())
-                .forEach((index, copies) -> selected.put(
-                        index,
-                        copies.get(ThreadLocalRandom.current().nextInt(copies.size()))
-                                .node()));
-        Topology.Node trainer = selected.remove(shard);
-        Calls.checkAvailable(trainer != null, "No trainer has loaded shard %d", shard);
-        selected.forEach(trainersByShard::putIfAbsent);
-        return Objects.requireNonNull(trainer);
+    private List<Topology.Node> listIngestNodes() {
+        List<Topology.Node> nodes = connection.listReadyNodes("ingest");
+        Calls.checkAvailable(!nodes.isEmpty(), "No ingest node is ready");
+        return nodes;
+    }
+
+    private <T> T retryCall(Supplier<CompletableFuture<T>> call) {
+        return Calls.retryUntilSuccess(timeout, () -> Calls.waitForResult(call.get()));
+    }
+
+    private CompletableFuture<RestoreRowsResponse> callOwner(RestoreRowsRequest request) {
+        return owners.callTrainer(request.getShard(), owner -> owner.restoreRows(request));
     }
 }

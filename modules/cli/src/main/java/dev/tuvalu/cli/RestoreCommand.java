@@ -1,10 +1,12 @@
 package dev.tuvalu.cli;
 
+import com.google.common.collect.Lists;
 import dev.tuvalu.snapshot.ModelLifecycle;
 import dev.tuvalu.snapshot.ModelRestorer;
 import dev.tuvalu.snapshot.Snapshot;
 import dev.tuvalu.snapshot.SnapshotFiles;
 import dev.tuvalu.snapshot.SnapshotSources;
+import dev.tuvalu.snapshot.store.DirectoryStore;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -19,9 +21,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "restore", description = "Replaces the model of a running cluster with a snapshot.")
 final class RestoreCommand extends Subcommand {
-    /** The unacknowledged operations. At 200 ms per acknowledgement, this permits about 1.6M rows/s of dimension 16. */
-    private static final int WINDOW_SIZE = 24;
-
     @Parameters(paramLabel = "DIRECTORY", description = "The output of \"tuvalu snapshot\".")
     private Path directory = Path.of("");
 
@@ -55,10 +54,11 @@ final class RestoreCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
-        Snapshot snapshot = Snapshot.openSnapshot(directory);
-        List<ModelLifecycle> otherClusters = SnapshotFiles.readLaterLifecycles(snapshot, deletionDirectories);
+        Snapshot snapshot = Snapshot.openSnapshot(new DirectoryStore(directory));
+        List<ModelLifecycle> otherClusters =
+                SnapshotFiles.readLaterLifecycles(snapshot, Lists.transform(deletionDirectories, DirectoryStore::new));
         var options = new ModelRestorer.Options(allowEviction, allowUnrecordedDeletions, rewindSources, otherClusters);
-        try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout(), WINDOW_SIZE)) {
+        try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout())) {
             printResult(new ModelRestorer(model, snapshot, options, new SecureRandom()).restoreModel());
             snapshot.getSources().ifPresent(this::printOverlap);
             snapshot.getSources()

@@ -1,6 +1,7 @@
 package dev.tuvalu.cli;
 
 import dev.tuvalu.snapshot.SnapshotWriter;
+import dev.tuvalu.snapshot.store.DirectoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -28,11 +29,13 @@ final class SnapshotCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout())) {
-            long rowCount = SnapshotWriter.writeSnapshot(directory, model, deletionsOnly);
+            var store = new DirectoryStore(directory);
             if (deletionsOnly) {
-                getOutput().printf("The record of deletions is in %s.%n", directory);
+                SnapshotWriter.writeDeletions(store, model);
+                getOutput().printf("The record of deletions is in %s.%n", store);
             } else {
-                getOutput().printf("%d rows and the dense network are in %s.%n", rowCount, directory);
+                long rowCount = SnapshotWriter.writeSnapshot(store, model);
+                getOutput().printf("%d rows and the dense network are in %s.%n", rowCount, store);
             }
         }
         return ExitCode.OK;

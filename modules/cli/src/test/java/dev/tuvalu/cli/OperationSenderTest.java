@@ -18,27 +18,27 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class OperationSenderTest {
-    private static final int WINDOW_SIZE = 3;
+
     private static final List<String> REPLICAS = List.of("replica-0", "replica-1", "replica-2");
 
     private int sentCount;
 
     @Test
-    void sendsOneWindowAfterAnUnacknowledgedOperation() {
+    void sendsNothingAfterAnUnacknowledgedOperation() {
         var sender = new OperationSender(
                 createConnection(_ -> createRowsResponse(true)),
                 _ -> ++sentCount == 5
                         ? CompletableFuture.failedFuture(new TuvaluException(ErrorCode.INVALID_ARGUMENT, "refused"))
                         : completedFuture(Token.of(0, sentCount).encode()),
-                Duration.ZERO,
-                WINDOW_SIZE);
+                Duration.ZERO);
 
         assertThatThrownBy(() -> sendOperations(sender)).hasMessageContaining("refused");
-        assertThat(sentCount).isEqualTo(4 + WINDOW_SIZE);
+        assertThat(sentCount).isEqualTo(5);
     }
 
     @Test
@@ -46,11 +46,24 @@ class OperationSenderTest {
         var sender = new OperationSender(
                 createConnection(replica -> createRowsResponse(!replica.equals("replica-1"))),
                 _ -> completedFuture(Token.of(0, ++sentCount).encode()),
-                Duration.ZERO,
-                WINDOW_SIZE);
+                Duration.ZERO);
 
         assertThatThrownBy(() -> sendOperations(sender)).hasMessageContaining("not visible on replica-1");
-        assertThat(sentCount).isEqualTo(3 * WINDOW_SIZE);
+        assertThat(sentCount).isEqualTo(3);
+    }
+
+    @Test
+    void pacerStopsARestoreWhileOneReplicaFailsItsVisibilityChecks() {
+        var laggingReplica = new AtomicReference<>("");
+        var pacer = new ReplicaPacer(
+                createConnection(replica -> createRowsResponse(!replica.equals(laggingReplica.get()))),
+                Duration.ZERO,
+                Duration.ZERO);
+        pacer.waitForReplicas();
+        laggingReplica.set("replica-1");
+        pacer.waitForReplicas();
+
+        assertThatThrownBy(pacer::waitForReplicas).hasMessageContaining("not visible on replica-1");
     }
 
     @Test
@@ -71,7 +84,7 @@ class OperationSenderTest {
     }
 
     private static void sendOperations(OperationSender sender) {
-        for (int index = 0; index < 10 * WINDOW_SIZE; index++) {
+        for (int index = 0; index < 30; index++) {
             sender.sendOperation(RowOperation.getDefaultInstance());
         }
     }
@@ -88,6 +101,7 @@ class OperationSenderTest {
         return Reflection.newProxy(ClusterConnection.class, (_, method, arguments) -> switch (method.getName()) {
             case "getTopology" -> topology.build();
             case "listReadyNodes" -> topology.getNodesList();
+            case "createBarrier" -> completedFuture("token");
             case "getRows" -> readRows.apply(((Topology.Node) arguments[0]).getName());
             case "scoreCandidates" ->
                 completedFuture(

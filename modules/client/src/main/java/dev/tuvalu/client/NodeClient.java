@@ -7,6 +7,8 @@ import dev.tuvalu.api.v1.BarrierRequest;
 import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.CheckStopResponse;
 import dev.tuvalu.api.v1.ClusterHealth;
+import dev.tuvalu.api.v1.CreateCutRequest;
+import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.DeletionRecord;
 import dev.tuvalu.api.v1.DigestRequest;
@@ -22,6 +24,8 @@ import dev.tuvalu.api.v1.ListDeletionsRequest;
 import dev.tuvalu.api.v1.ListSourcesRequest;
 import dev.tuvalu.api.v1.RemoveNodeRequest;
 import dev.tuvalu.api.v1.RemoveNodeResponse;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowsGrpc;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
@@ -34,6 +38,8 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SnapshotSteps;
+import dev.tuvalu.api.v1.SnapshotStepsRequest;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.StatusRequest;
 import dev.tuvalu.api.v1.StatusResponse;
@@ -55,6 +61,9 @@ public final class NodeClient implements NodeCalls {
 
     /** A part of a shard has up to several megabytes. */
     private static final Duration EXPORT_TIMEOUT = Duration.ofSeconds(30);
+
+    /** A snapshot must leave a paused node while the others still retain the steps and the sources that it needs. */
+    private static final Duration SNAPSHOT_STEPS_TIMEOUT = Duration.ofSeconds(5);
 
     private final String url;
     private final GrpcChannel[] connections;
@@ -174,6 +183,25 @@ public final class NodeClient implements NodeCalls {
 
     public CompletableFuture<SnapshotPart> readSnapshotPart(SnapshotPartRequest request) {
         return startCall(AdminGrpc.getReadSnapshotPartMethod(), request, EXPORT_TIMEOUT.toNanos());
+    }
+
+    public CompletableFuture<SnapshotSteps> readSnapshotSteps(SnapshotStepsRequest request) {
+        return startCall(AdminGrpc.getReadSnapshotStepsMethod(), request, SNAPSHOT_STEPS_TIMEOUT.toNanos());
+    }
+
+    public CompletableFuture<Cut> createCut(CreateCutRequest request) {
+        return startCall(AdminGrpc.getCreateCutMethod(), request, SNAPSHOT_STEPS_TIMEOUT.toNanos());
+    }
+
+    public CompletableFuture<SourceList> listSourcesAt(String atToken) {
+        return startCall(
+                IngestGrpc.getListSourcesMethod(),
+                ListSourcesRequest.newBuilder().setAtToken(atToken).build(),
+                SNAPSHOT_STEPS_TIMEOUT.toNanos());
+    }
+
+    public CompletableFuture<RestoreRowsResponse> restoreRows(RestoreRowsRequest request) {
+        return startCall(AdminGrpc.getRestoreRowsMethod(), request, EXPORT_TIMEOUT.toNanos());
     }
 
     public CompletableFuture<DeletionRecord> listDeletions(ListDeletionsRequest request) {

@@ -6,12 +6,16 @@ import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.CheckStopResponse;
 import dev.tuvalu.api.v1.ClusterHealth;
+import dev.tuvalu.api.v1.CreateCutRequest;
+import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -21,6 +25,8 @@ import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SnapshotSteps;
+import dev.tuvalu.api.v1.SnapshotStepsRequest;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
@@ -77,6 +83,21 @@ public final class FakeNode implements AdminService, IngestService, ScoringServi
     @Override
     public CompletableFuture<SnapshotPart> readSnapshotPart(SnapshotPartRequest request) {
         return recordRequest(request, SnapshotPart.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<SnapshotSteps> readSnapshotSteps(SnapshotStepsRequest request) {
+        return recordRequest(request, SnapshotSteps.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<Cut> createCut(CreateCutRequest request) {
+        return recordRequest(request, Cut.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<RestoreRowsResponse> restoreRows(RestoreRowsRequest request) {
+        return recordRequest(request, RestoreRowsResponse.getDefaultInstance());
     }
 
     @Override

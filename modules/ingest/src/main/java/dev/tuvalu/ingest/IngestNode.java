@@ -277,6 +277,19 @@ public final class IngestNode implements IngestService {
     }
 
     @Override
+    public CompletableFuture<SourceList> listSourcesAt(String atToken) {
+        Token token = cluster.requireTokenIssuer().parseOwnToken(atToken, "at_token");
+        return callPartitions(index -> callLeader(
+                        index,
+                        LeaderMethods.LIST_SOURCES,
+                        ListPartitionSourcesRequest.newBuilder()
+                                .setPartition(index)
+                                .setAtOffset(token.getOffset(index))
+                                .build()))
+                .thenApply(SourceRequests::mergeLists);
+    }
+
+    @Override
     public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
         return deadlines.startBeforeDeadline(request.getDeadlineUnixMs(), () -> saveSourceUpdate(request));
     }
@@ -464,7 +477,10 @@ public final class IngestNode implements IngestService {
 
     private CompletableFuture<SourceList> listLocalSources(ListPartitionSourcesRequest request) {
         Partition partition = partitions.get(request.getPartition());
-        return callOnLoop(partition.getLoop(), partition::listSources, Function.identity());
+        return callOnLoop(
+                partition.getLoop(),
+                () -> request.hasAtOffset() ? partition.listSourcesAt(request.getAtOffset()) : partition.listSources(),
+                Function.identity());
     }
 
     private CompletableFuture<ReadStateResponse> readLocalState(ReadStateRequest request) {

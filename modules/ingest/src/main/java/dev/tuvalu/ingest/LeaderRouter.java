@@ -99,6 +99,7 @@ public final class LeaderRouter {
                 && (failure.getCode() == ErrorCode.TOO_LARGE
                         || failure.getCode() == ErrorCode.INVALID_ARGUMENT
                         || failure.getCode() == ErrorCode.DATA_LOSS
+                        || failure.getCode() == ErrorCode.STALE
                         || (attempt == 1 && failure.getCode() == ErrorCode.OVERLOADED))) {
             failCall(call, failure);
         } else if (loop.getNanos() - call.deadlineNanos >= 0) {

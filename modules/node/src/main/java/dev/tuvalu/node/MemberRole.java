@@ -3,6 +3,7 @@ package dev.tuvalu.node;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.shard.ShardStore;
+import dev.tuvalu.trainer.TrainerNode;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,4 +19,15 @@ record MemberRole(
         BooleanSupplier readiness,
         Supplier<NodeReport> report,
         Supplier<StatusResponse.Builder> status,
-        @Nullable ShardStore store) {}
+        @Nullable ShardStore store,
+        @Nullable TrainerNode trainer) {
+    /** Creates the role of an ingest node or a replica. */
+    MemberRole(
+            Runnable start,
+            BooleanSupplier readiness,
+            Supplier<NodeReport> report,
+            Supplier<StatusResponse.Builder> status,
+            @Nullable ShardStore store) {
+        this(start, readiness, report, status, store, null);
+    }
+}

@@ -8,13 +8,19 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.CheckStopResponse;
 import dev.tuvalu.api.v1.ClusterHealth;
+import dev.tuvalu.api.v1.CreateCutRequest;
+import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SnapshotSteps;
+import dev.tuvalu.api.v1.SnapshotStepsRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.api.v1.Topology;
@@ -31,12 +37,16 @@ import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.AdminService;
+import dev.tuvalu.ingest.operation.OperationValidator;
 import dev.tuvalu.monitoring.HealthMonitor;
 import dev.tuvalu.monitoring.OverviewCollector;
 import dev.tuvalu.monitoring.StopCheck;
 import dev.tuvalu.shard.ShardExport;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.SnapshotSource;
+import dev.tuvalu.shard.SnapshotStepSource;
+import dev.tuvalu.trainer.TrainerNode;
+import dev.tuvalu.trainer.owner.CutCoordinator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -52,7 +62,8 @@ record NodeAdmin(
         OverviewCollector overviews,
         BooleanSupplier readiness,
         Supplier<StatusResponse.Builder> status,
-        @Nullable ShardStore store)
+        @Nullable ShardStore store,
+        @Nullable TrainerNode trainer)
         implements AdminService {
     @Override
     public boolean isReady() {
@@ -146,12 +157,25 @@ record NodeAdmin(
 
     @Override
     public CompletableFuture<SnapshotPart> readSnapshotPart(SnapshotPartRequest request) {
-        if (role != Role.TRAINER) {
-            throw new TuvaluException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "Node %s is not a trainer and holds no optimizer state".formatted(context.name()));
-        }
-        return SnapshotSource.readPart(context, cluster, requireStore(), request);
+        return SnapshotSource.readPart(context, cluster, requireTrainer().getStore(), request);
+    }
+
+    @Override
+    public CompletableFuture<SnapshotSteps> readSnapshotSteps(SnapshotStepsRequest request) {
+        return SnapshotStepSource.readSteps(cluster, requireTrainer().getStore(), request);
+    }
+
+    @Override
+    public CompletableFuture<Cut> createCut(CreateCutRequest request) {
+        requireTrainer();
+        return new CutCoordinator(context, cluster)
+                .createCut(cluster.requireTokenIssuer().parseOwnToken(request.getMinToken(), "min_token"));
+    }
+
+    @Override
+    public CompletableFuture<RestoreRowsResponse> restoreRows(RestoreRowsRequest request) {
+        OperationValidator.validateRestoredRows(context.schema(), request);
+        return requireTrainer().getLogServer().restoreRows(request);
     }
 
     @Override
@@ -201,6 +225,15 @@ record NodeAdmin(
                 && store.listCompleteShards().stream()
                         .anyMatch(
                                 shard -> !view.getShard(shard).getReplicasList().contains(context.name()));
+    }
+
+    private TrainerNode requireTrainer() {
+        if (trainer == null) {
+            throw new TuvaluException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Node %s is not a trainer and holds no optimizer state".formatted(context.name()));
+        }
+        return trainer;
     }
 
     private ShardStore requireStore() {

@@ -161,7 +161,8 @@ public final class RoleAssembler {
                         health.completeReport(trainer.getStore().addMemoryReport(trainer.createReport())),
                         isWarm.getAsBoolean()),
                 () -> capacity.addCapacity(health.completeStatus(trainer.buildStatus(), /* diskSpaceError= */ "")),
-                trainer.getStore()));
+                trainer.getStore(),
+                trainer));
         return new NodeServices(admin, null, null, trainer.getRowService());
     }
 
@@ -212,7 +213,8 @@ public final class RoleAssembler {
                 overviews,
                 readiness,
                 role.status(),
-                role.store());
+                role.store(),
+                role.trainer());
         NodeSampler.registerHandler(context, admin::getStatus);
         startAfter(
                 FixedSettingsGuard.checkMember(

@@ -18,6 +18,7 @@ import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SnapshotStepsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
@@ -128,6 +129,12 @@ public final class RequestValidator {
         validateRange("shard", Integer.toUnsignedLong(request.getShard()), schema.getDenseShard());
         validateRange("first_segment", Integer.toUnsignedLong(request.getFirstSegment()), Integer.MAX_VALUE);
         validateTokenSyntax(request.getMinToken(), "min_token");
+    }
+
+    public void validateSnapshotSteps(SnapshotStepsRequest request) {
+        validateRange("shard", Integer.toUnsignedLong(request.getShard()), schema.getDenseShard());
+        validateRange("after_version", request.getAfterVersion(), Long.MAX_VALUE);
+        validateRange("max_bytes", Integer.toUnsignedLong(request.getMaxBytes()), Limits.MAX_OPERATION_BYTES);
     }
 
     public void validateDigest(DigestRequest request) {

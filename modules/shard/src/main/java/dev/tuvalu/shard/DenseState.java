@@ -4,6 +4,7 @@ import static dev.tuvalu.core.storage.StoredMessages.parseMessage;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.shard.proto.DenseSegment;
 import dev.tuvalu.shard.proto.DenseTrainingState;
@@ -32,6 +33,21 @@ public final class DenseState implements ShardState {
 
     public ByteString getEncodedNetwork() {
         return encodedNetwork;
+    }
+
+    /** Requires a copy with optimizer state. */
+    public DenseModel getModel() {
+        return createModel(encodedNetwork, trainingState);
+    }
+
+    /** Returns the model of a step's two columns. */
+    public static DenseModel createModel(ByteString network, ByteString trainingState) {
+        DenseTrainingState parsed = parseMessage("dense training state", DenseTrainingState.parser(), trainingState);
+        return DenseModel.newBuilder()
+                .setNetwork(network)
+                .setOptimizerState(parsed.getOptimizerState())
+                .setEventCount(parsed.getEventCount())
+                .build();
     }
 
     public DenseTrainingState getTrainingState() {

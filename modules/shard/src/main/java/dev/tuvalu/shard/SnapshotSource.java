@@ -2,6 +2,7 @@ package dev.tuvalu.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigRenderOptions;
 import com.typesafe.config.ConfigUtil;
@@ -9,36 +10,36 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.DenseModel;
-import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.api.v1.OperationState;
-import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.ShardLifecycle;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.KeyRanges;
-import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Placement;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.model.row.TableKeys;
-import dev.tuvalu.table.RangeReader;
-import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.TableSettings;
+import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.dormant.StoredRows;
 import dev.tuvalu.table.eviction.RowLimit;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
- * Serves a trainer's copy of a shard as the row operations that restore it. Each part is read between two steps, and has
- * about a megabyte, so training does not pause.
+ * Serves a trainer's copy of a shard in parts, which {@link ShardReplay} brings to a common version. Each part is copied between
+ * two steps, and has about a megabyte, so training does not pause.
  */
 public final class SnapshotSource {
     private static final Duration TOKEN_TIMEOUT = Duration.ofSeconds(1);
+    private static final int TARGET_DORMANT_BYTES = 1 << 20;
 
     /** The settings that give stored rows their meaning, and those that create a cluster of the same layout. */
     private static final List<String> MODEL_CONFIG_PATHS = List.of(
@@ -57,7 +58,8 @@ public final class SnapshotSource {
             NodeContext context, Cluster cluster, ShardStore store, SnapshotPartRequest request) {
         Token token = cluster.requireTokenIssuer().parseOwnToken(request.getMinToken(), "min_token");
         Placement placement = cluster.getView().getPlacement();
-        Predicate<ShardReadView> reflectsToken = readView -> token.isCoveredBy(readView.watermarks());
+        Predicate<ShardReadView> reflectsToken =
+                readView -> token.isCoveredBy(readView.watermarks()) && readView.version() >= request.getMinVersion();
         return store.runOnCopy(
                 request.getShard(),
                 (copy, result) -> copy.getLoop()
@@ -70,7 +72,7 @@ public final class SnapshotSource {
                                         if (readView == null || !reflectsToken.test(readView)) {
                                             throw new TuvaluException(
                                                     ErrorCode.UNAVAILABLE,
-                                                    "The copy of shard %d on %s does not reflect min_token yet"
+                                                    "The copy of shard %d on %s does not reflect min_token and min_version yet"
                                                             .formatted(copy.getShard(), context.name()));
                                         }
                                         copy.getLoop()
@@ -105,67 +107,84 @@ public final class SnapshotSource {
                 lifecycle.setGrowthLimit(placement.getShardGrowthLimit());
             }
         }
-        return SnapshotPart.newBuilder().setLifecycle(lifecycle).build();
+        return startPart(copy).setLifecycle(lifecycle).build();
     }
 
     private static CompletableFuture<SnapshotPart> buildPart(
             NodeContext context, ShardCopy copy, SnapshotPartRequest request) {
         return switch (copy.getState()) {
-            case DenseState dense -> completedFuture(buildDensePart(context.config(), dense));
-            case SparseState sparse ->
-                buildSparsePart(
-                        sparse.getTable(),
-                        context.schema().shardCount(),
-                        copy.getLastStep().getClockMillis(),
-                        request);
+            case DenseState dense ->
+                completedFuture(startPart(copy)
+                        .setDenseModel(dense.getModel())
+                        .setModelConfig(renderModelConfig(context.config()))
+                        .build());
+            case SparseState _ -> buildSparsePart(copy, context.schema().shardCount(), request);
         };
     }
 
     private static CompletableFuture<SnapshotPart> buildSparsePart(
-            ShardTable table, int shardCount, long clockMillis, SnapshotPartRequest request) {
-        int segmentCount = table.getLayout().segmentCount();
+            ShardCopy copy, int shardCount, SnapshotPartRequest request) {
+        int segmentCount = copy.getState().getSegmentCount();
+        validateSparseRequest(request, segmentCount, shardCount);
+        int firstSegment = request.getFirstSegment();
+        SnapshotPart.Builder part = startPart(copy);
+        if (request.getMinHash() == 0) {
+            int maxEndSegment =
+                    new DormantChunks(copy).findEndSegment(firstSegment, segmentCount, Set.of(), TARGET_DORMANT_BYTES);
+            // Only a part's single segment is paged, so the one that reaches the target starts the next part.
+            part.addAllSegments(copy.exportChunk(firstSegment, Math.max(firstSegment + 1, maxEndSegment - 1), true)
+                    .getSegmentsList());
+        }
+        int endSegment = firstSegment + Math.max(1, part.getSegmentsCount());
+        long shardMaxHash = KeyRanges.computeMaxHash(request.getShard(), shardCount);
+        long minHash = request.getMinHash() == 0
+                ? KeyRanges.computeMinHash(request.getShard(), shardCount)
+                : request.getMinHash();
+        DormantTier tier = copy.getDormantTier();
+        long maxHash = tier == null || endSegment > firstSegment + 1
+                ? shardMaxHash
+                : findPageEnd(tier, firstSegment, minHash, shardMaxHash);
+        if (maxHash != shardMaxHash) {
+            part.setNextRequest(request.toBuilder().setMinHash(maxHash + 1));
+        } else if (endSegment < segmentCount) {
+            part.setNextRequest(request.toBuilder().setFirstSegment(endSegment).clearMinHash());
+        }
+        return LoopFutures.collectValues(IntStream.range(firstSegment, endSegment)
+                        .mapToObj(segment ->
+                                tier == null || tier.getSegment(segment).getRowCount() == 0
+                                        ? completedFuture(ByteString.EMPTY)
+                                        : tier.scanRows(segment, minHash, maxHash, StoredRows::toByteString))
+                        .toList())
+                .thenApply(rows -> part.addAllDormantRows(rows).build());
+    }
+
+    private static void validateSparseRequest(SnapshotPartRequest request, int segmentCount, int shardCount) {
+        if (request.getMinVersion() == 0) {
+            throw ErrorMessages.createInvalidArgument(
+                    "min_version", "is 0. Use the snapshot command of the cluster's release");
+        }
         if (request.getFirstSegment() >= segmentCount) {
             throw ErrorMessages.createInvalidArgument(
                     "first_segment", "%d is not below %d".formatted(request.getFirstSegment(), segmentCount));
         }
-        boolean continuesSegment = request.getMinHash() != 0;
-        if (continuesSegment && KeyBatch.selectShard(request.getMinHash(), shardCount) != request.getShard()) {
+        if (request.getMinHash() != 0 && KeyBatch.selectShard(request.getMinHash(), shardCount) != request.getShard()) {
             throw ErrorMessages.createInvalidArgument("min_hash", "is not in shard " + request.getShard());
         }
-        KeyRange remainder = KeyRange.newBuilder()
-                .setMinHash(
-                        continuesSegment
-                                ? request.getMinHash()
-                                : KeyRanges.computeMinHash(request.getShard(), shardCount))
-                .setMaxHash(KeyRanges.computeMaxHash(request.getShard(), shardCount))
-                .setSegmentCount(segmentCount)
-                .setFirstSegment(request.getFirstSegment())
-                .setEndSegment(continuesSegment ? request.getFirstSegment() + 1 : segmentCount)
-                .build();
-        KeyRange range = RangeReader.selectPrefix(
-                table,
-                remainder,
-                RowOperations.computeTargetRowCount(table.getLayout().dimension() + 1));
-        var part = SnapshotPart.newBuilder();
-        if (range.getMaxHash() != remainder.getMaxHash()) {
-            part.setNextRequest(request.toBuilder().setMinHash(range.getMaxHash() + 1));
-        } else if (range.getEndSegment() < segmentCount) {
-            part.setNextRequest(
-                    request.toBuilder().setFirstSegment(range.getEndSegment()).clearMinHash());
-        }
-        return RangeReader.readRange(table, range, clockMillis)
-                .thenApply(operation -> part.setOperation(operation).build());
     }
 
-    private static SnapshotPart buildDensePart(Config config, DenseState state) {
-        var model = DenseModel.newBuilder()
-                .setNetwork(state.getEncodedNetwork())
-                .setOptimizerState(state.getTrainingState().getOptimizerState())
-                .setEventCount(state.getTrainingState().getEventCount());
+    /** Returns the hash up to which the segment's dormant rows have about {@link #TARGET_DORMANT_BYTES}. */
+    private static long findPageEnd(DormantTier tier, int segment, long minHash, long maxHash) {
+        long sizeBytes = (long) tier.getSegment(segment).estimateRowCount(minHash, maxHash)
+                * tier.getShape().getRowBytes();
+        return sizeBytes <= TARGET_DORMANT_BYTES
+                ? maxHash
+                : minHash + Long.divideUnsigned(maxHash - minHash, Math.ceilDiv(sizeBytes, TARGET_DORMANT_BYTES));
+    }
+
+    private static SnapshotPart.Builder startPart(ShardCopy copy) {
         return SnapshotPart.newBuilder()
-                .setOperation(RowOperation.newBuilder().setDenseModel(model))
-                .setModelConfig(renderModelConfig(config))
-                .build();
+                .setVersion(copy.getVersion())
+                .setClockMillis(copy.getLastStep().getClockMillis());
     }
 
     /** Omits the keys that only the cluster's shared values can have set, and that a configuration file may not have. */

@@ -54,6 +54,13 @@ public final class SparseState implements ShardState {
 
     @Override
     public void applyStep(Step step) {
+        applyStep(table, step);
+        if (step.hasDeletions()) {
+            addDeletions(step.getDeletions());
+        }
+    }
+
+    static void applyStep(ShardTable table, Step step) {
         table.applyStep(
                 step.getVersion(),
                 step.getClockMillis(),
@@ -61,9 +68,6 @@ public final class SparseState implements ShardState {
                 step.getOptimizer(),
                 step.getDormant(),
                 step.getSkips());
-        if (step.hasDeletions()) {
-            addDeletions(step.getDeletions());
-        }
     }
 
     @Override

@@ -1,21 +1,28 @@
 package dev.tuvalu.simulation;
 
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowValuesBuilder;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Role;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** The calls of a model's owner: deletions, imports, snapshots, and restores that are sometimes superseded. */
+/** The calls of a model's owner: deletions, imports, cuts, snapshots, and restores that are sometimes superseded. */
 public final class LifecycleTraffic {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(30);
     private static final int OPERATIONS_PER_ROUND = 8;
@@ -25,6 +32,9 @@ public final class LifecycleTraffic {
     private final RandomGenerator random;
     private CompletableFuture<List<RowOperation>> latestSnapshot = CompletableFuture.completedFuture(List.of());
     private List<RowOperation> unsentOperations = List.of();
+    /** By shard, the operations of the current restore that go directly to the owner. Its logged ones wait for them. */
+    private final Map<Integer, Deque<RowOperation>> unloggedOperations = new TreeMap<>();
+
     private CompletableFuture<?> round = CompletableFuture.completedFuture(true);
 
     public LifecycleTraffic(SimulatedCluster cluster, Traffic traffic) {
@@ -33,7 +43,7 @@ public final class LifecycleTraffic {
         this.random = cluster.getSimulator().getRandom();
     }
 
-    /** Starts about three deletions and two imports per second, and one snapshot and restore after another, until the traffic stops. */
+    /** Starts about three deletions and two imports and one cut per second, and one snapshot and restore after another, until the traffic stops. */
     public void start() {
         traffic.repeatAction(Duration.ofMillis(300), () -> {
             RowsRequest.Builder rows = traffic.getRequests().drawRowsRequest();
@@ -42,6 +52,8 @@ public final class LifecycleTraffic {
         traffic.repeatAction(Duration.ofMillis(500), () -> {
             var _ = traffic.sendOperation(drawImport());
         });
+        traffic.repeatAction(Duration.ofSeconds(1), this::createCut);
+        traffic.repeatAction(Duration.ofMillis(60), this::sendUnloggedOperations);
         traffic.repeatAction(Duration.ofSeconds(3), () -> {
             if (latestSnapshot.isDone()) {
                 unsentOperations = createRestore(latestSnapshot.resultNow());
@@ -50,16 +62,22 @@ public final class LifecycleTraffic {
         });
         traffic.repeatAction(Duration.ofMillis(100), () -> {
             if (round.isDone()) {
-                int count = Math.min(random.nextInt(1, OPERATIONS_PER_ROUND + 1), unsentOperations.size());
+                // The last two are the dense model and the finish.
+                int readyCount = Math.max(
+                        0,
+                        unsentOperations.size()
+                                - (unloggedOperations.values().stream().allMatch(Deque::isEmpty) ? 0 : 2));
+                int count = Math.min(random.nextInt(1, OPERATIONS_PER_ROUND + 1), readyCount);
                 round = sendOperations(unsentOperations.subList(0, count));
                 unsentOperations = List.copyOf(unsentOperations.subList(count, unsentOperations.size()));
             }
         });
     }
 
-    /** Returns the operations of a snapshot that reflects every acknowledged batch, with the dense model last. */
+    /** Returns operations that reflect every acknowledged batch, with the dense model last. Each part is at its own version. */
     public CompletableFuture<List<RowOperation>> takeSnapshot() {
         var request = SnapshotPartRequest.newBuilder()
+                .setMinVersion(1)
                 .setMinToken(
                         cluster.encodeToken(cluster.getHistory().getEvents().getAcknowledgedBefore(Long.MAX_VALUE)));
         CompletableFuture<List<RowOperation>> snapshot = CompletableFuture.completedFuture(List.of());
@@ -82,6 +100,41 @@ public final class LifecycleTraffic {
             token = token.thenCombine(traffic.sendOperation(operation), Token::merge);
         }
         return token;
+    }
+
+    /** Only the invariants use the responses. */
+    private void createCut() {
+        String minToken = cluster.encodeToken(cluster.getHistory()
+                .getEvents()
+                .getAcknowledgedBefore(cluster.getSimulator().getNanos()
+                        - Duration.ofMillis(random.nextInt(500)).toNanos()));
+        var _ = cluster.getClient()
+                .createCut(cluster.drawNode(Role.TRAINER), minToken)
+                .thenCompose(cut -> cluster.getClient().listSourcesAt(cluster.drawNode(Role.INGEST), cut.getToken()));
+    }
+
+    /** Sends each shard's next operations to a random trainer, so that some arrive repeatedly, out of sequence, or before their restore begins. */
+    private void sendUnloggedOperations() {
+        unloggedOperations.forEach((shard, operations) -> {
+            SimulatedNode trainer = cluster.drawNode(Role.TRAINER);
+            operations.stream()
+                    .skip(random.nextInt(8) == 0 ? 1 : 0)
+                    .limit(4)
+                    .toList()
+                    .forEach(operation -> {
+                        var _ = cluster.getClient()
+                                .restoreRows(
+                                        trainer,
+                                        RestoreRowsRequest.newBuilder()
+                                                .setShard(shard)
+                                                .setOperation(operation)
+                                                .build())
+                                .thenApply(RestoreRowsResponse::getOperationState)
+                                .thenAccept(
+                                        state -> operations.removeIf(sent -> sent.getRestoreId() == state.getRestoreId()
+                                                && sent.getRestoreSequence() <= state.getRestoreSequence()));
+                    });
+        });
     }
 
     /** An ID may repeat. */
@@ -112,8 +165,20 @@ public final class LifecycleTraffic {
                 .setRestorePhase(RowOperation.RestorePhase.RESTORE_PHASE_BEGIN)
                 .build());
         unsentOperations.stream().limit(OPERATIONS_PER_ROUND).forEach(operations::add);
-        snapshot.forEach(operation ->
-                operations.add(operation.toBuilder().mergeFrom(header).build()));
+        unloggedOperations.clear();
+        boolean usesLogs = random.nextInt(4) == 0;
+        for (RowOperation operation : snapshot) {
+            RowOperation.Builder restored = operation.toBuilder().mergeFrom(header);
+            if (usesLogs || operation.hasDenseModel()) {
+                operations.add(restored.build());
+            } else {
+                int shard = KeyBatch.selectShard(
+                        operation.getReplacedRange().getMinHash(),
+                        cluster.getHistory().getSchema().shardCount());
+                Deque<RowOperation> queue = unloggedOperations.computeIfAbsent(shard, _ -> new ArrayDeque<>());
+                queue.add(restored.setRestoreSequence(queue.size() + 1L).build());
+            }
+        }
         operations.add(header.toBuilder()
                 .setRestorePhase(RowOperation.RestorePhase.RESTORE_PHASE_FINISH)
                 .build());
@@ -125,7 +190,7 @@ public final class LifecycleTraffic {
         var response = new CompletableFuture<SnapshotPart>();
         readUntilSuccess(request, response);
         return response.thenCompose(part -> {
-            operations.add(part.getOperation());
+            operations.addAll(cluster.getHistory().convertPart(request, part));
             return part.hasNextRequest()
                     ? readParts(part.getNextRequest(), operations)
                     : CompletableFuture.completedFuture(operations);

@@ -3,7 +3,9 @@ package dev.tuvalu.simulation;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -11,6 +13,7 @@ import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.VersionVector;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.storage.LedgerStore.LedgerLabel;
@@ -78,6 +81,21 @@ final class Observer {
 
     void observeSnapshotPart(SnapshotPartRequest request, SnapshotPart part) {
         checkInvariants(invariant -> invariant.checkSnapshotPart(request, part));
+    }
+
+    void observeUnloggedOperation(RestoreRowsRequest request) {
+        history.getShard(request.getShard())
+                .addUnloggedOperation(history.getSchema(), request.getOperation())
+                .ifPresent(batch ->
+                        checkInvariants(invariant -> invariant.checkUnloggedOperation(request.getShard(), batch)));
+    }
+
+    void observeCut(String minToken, Cut cut) {
+        checkInvariants(invariant -> invariant.checkCut(Token.parse(minToken, "min_token"), cut));
+    }
+
+    void observeSourcesAt(String atToken, SourceList sources) {
+        checkInvariants(invariant -> invariant.checkSourcesAt(Token.parse(atToken, "at_token"), sources));
     }
 
     Fingerprint computeFingerprint(DeleteRowsRequest request) {

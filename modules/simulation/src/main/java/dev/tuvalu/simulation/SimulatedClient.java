@@ -6,7 +6,11 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.CreateCutRequest;
+import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -16,6 +20,7 @@ import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -107,6 +112,24 @@ public final class SimulatedClient {
                 node,
                 services -> services.admin().readSnapshotPart(request),
                 (_, part) -> observer.observeSnapshotPart(request, part));
+    }
+
+    public CompletableFuture<Cut> createCut(SimulatedNode node, String minToken) {
+        var request = CreateCutRequest.newBuilder().setMinToken(minToken).build();
+        return callNode(
+                node, services -> services.admin().createCut(request), (_, cut) -> observer.observeCut(minToken, cut));
+    }
+
+    public CompletableFuture<SourceList> listSourcesAt(SimulatedNode node, String atToken) {
+        return callNode(
+                node,
+                services -> requireNonNull(services.ingest()).listSourcesAt(atToken),
+                (_, sources) -> observer.observeSourcesAt(atToken, sources));
+    }
+
+    public CompletableFuture<RestoreRowsResponse> restoreRows(SimulatedNode node, RestoreRowsRequest request) {
+        observer.observeUnloggedOperation(request);
+        return callNode(node, services -> services.admin().restoreRows(request), (_, _) -> {});
     }
 
     public CompletableFuture<Token> createBarrier(SimulatedNode node) {

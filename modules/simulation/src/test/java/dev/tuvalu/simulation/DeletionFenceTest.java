@@ -73,7 +73,8 @@ class DeletionFenceTest {
             CompletableFuture<Token> deletion = scenario.traffic.deleteRows("user", List.of(id));
             scenario.simulator.runFor(Duration.ofNanos(id * 500_000));
             String token = model.createBarrier();
-            var recorded = DeletionSet.fromRecord(model.readLifecycle(0, token).getDeletions());
+            var recorded =
+                    DeletionSet.fromRecord(model.readLifecycle(0, token, 0).getDeletions());
             scenario.cluster.awaitResult(deletion, Scenario.TIMEOUT);
 
             assertThat(recorded.findTimestamp("user", id) > 0 || isFenced(sendEvent(id, token)))
@@ -93,7 +94,7 @@ class DeletionFenceTest {
                 .build());
 
         var recorded = DeletionSet.fromRecord(
-                model.readLifecycle(0, model.createBarrier()).getDeletions());
+                model.readLifecycle(0, model.createBarrier(), 0).getDeletions());
         assertThat(recorded.findTimestamp("user", 7)).isPositive();
     }
 
@@ -116,7 +117,7 @@ class DeletionFenceTest {
         scenario.awaitStableCluster();
 
         var recorded = DeletionSet.fromRecord(
-                model.readLifecycle(0, model.createBarrier()).getDeletions());
+                model.readLifecycle(0, model.createBarrier(), 0).getDeletions());
         assertThat(recorded.findTimestamp("user", 7)).isBetween(callUnixMillis, responseUnixMillis - 1);
     }
 
@@ -198,7 +199,8 @@ class DeletionFenceTest {
 
         for (long firstId = 0; ; firstId += callIdCount) {
             String token = model.createBarrier();
-            var recorded = DeletionSet.fromRecord(model.readLifecycle(0, token).getDeletions());
+            var recorded =
+                    DeletionSet.fromRecord(model.readLifecycle(0, token, 0).getDeletions());
             assertThat(recorded.getTruncatedTimestamp()).isLessThan(batchUnixMillis);
             long[] retainedIds = LongStream.of(batchIds)
                     .filter(id -> recorded.findTimestamp("user", id) == 0)

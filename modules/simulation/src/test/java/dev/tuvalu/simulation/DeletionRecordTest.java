@@ -9,6 +9,7 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.snapshot.ModelRestorer;
 import dev.tuvalu.snapshot.SnapshotFiles;
+import dev.tuvalu.snapshot.store.DirectoryStore;
 import dev.tuvalu.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -82,8 +83,8 @@ class DeletionRecordTest {
         Path deletions = source.takeSnapshot(source.createModel(), true);
         var target = new LifecycleFixture(
                 directory, "cluster.shards=3", "model.features=[clip,author,user,category]", "checkpoint.interval=1s");
-        var options =
-                new ModelRestorer.Options(false, false, false, List.of(new SnapshotFiles(deletions).readLifecycle()));
+        var options = new ModelRestorer.Options(
+                false, false, false, List.of(new SnapshotFiles(new DirectoryStore(deletions)).readLifecycle()));
 
         assertThat(target.restoreSnapshot(snapshot, target.createModel(), options)
                         .deletedCount())

@@ -8,6 +8,7 @@ import dev.tuvalu.snapshot.ClusterModel;
 import dev.tuvalu.snapshot.ModelRestorer;
 import dev.tuvalu.snapshot.Snapshot;
 import dev.tuvalu.snapshot.SnapshotWriter;
+import dev.tuvalu.snapshot.store.DirectoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,13 +66,22 @@ final class LifecycleFixture {
         }
     }
 
+    static Snapshot openSnapshot(Path snapshot) throws IOException {
+        return Snapshot.openSnapshot(new DirectoryStore(snapshot));
+    }
+
     Path takeSnapshot() throws IOException {
         return takeSnapshot(createModel(), false);
     }
 
     Path takeSnapshot(ClusterModel model, boolean deletionsOnly) throws IOException {
         Path snapshot = Files.createTempDirectory(directory, "snapshot");
-        SnapshotWriter.writeSnapshot(snapshot, model, deletionsOnly);
+        if (deletionsOnly) {
+            SnapshotWriter.writeDeletions(new DirectoryStore(snapshot), model);
+        } else {
+            // Without memory, each part is replayed by itself.
+            SnapshotWriter.writeSnapshot(new DirectoryStore(snapshot), model, /* replayMemoryBytes= */ 0);
+        }
         return snapshot;
     }
 
@@ -81,8 +91,7 @@ final class LifecycleFixture {
 
     ModelRestorer.Result restoreSnapshot(Path snapshot, ClusterModel model, ModelRestorer.Options options)
             throws IOException {
-        return new ModelRestorer(model, Snapshot.openSnapshot(snapshot), options, scenario.simulator.getRandom())
-                .restoreModel();
+        return new ModelRestorer(model, openSnapshot(snapshot), options, scenario.simulator.getRandom()).restoreModel();
     }
 
     void deleteUsers(long firstId, long endId) {

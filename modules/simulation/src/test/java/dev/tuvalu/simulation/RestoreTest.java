@@ -4,14 +4,16 @@ import static dev.tuvalu.simulation.LifecycleFixture.DEFAULT_OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.simulation.history.RowValue;
+import dev.tuvalu.snapshot.ClusterModel;
 import dev.tuvalu.snapshot.ModelRestorer;
-import dev.tuvalu.snapshot.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore is complete, or visibly incomplete. */
@@ -108,15 +111,38 @@ class RestoreTest {
     }
 
     @Test
-    void fullClusterAcceptsItsOwnSnapshotWhosePartsTogetherExceedTheCapacity() throws IOException {
+    void snapshotOfAFullClusterThatEvictsBetweenItsPartsFitsExactly() throws IOException {
         var fixture = new LifecycleFixture(directory, "table.max_rows=400", "cluster.shards=1");
         SimulatedModel model = fixture.createModel();
         var nextId = new AtomicLong();
         model.beforeRead = _ -> fixture.scenario.trainRange(nextId.get(), nextId.addAndGet(100));
-        Path snapshot;
-        do {
-            snapshot = fixture.takeSnapshot(model, false);
-        } while (Snapshot.openSnapshot(snapshot).getRowCount() <= 400);
+        Path snapshot = fixture.takeSnapshot(model, false);
+
+        ModelRestorer.Result result = fixture.restoreSnapshot(snapshot);
+
+        assertThat(result.excessCount()).isZero();
+        assertThat(result.restoredCount()).isEqualTo(400);
+        assertThat(fixture.readRows()).hasSize(400);
+    }
+
+    /** The parts of a snapshot of format version 2 were read during evictions. This one claims a lower limit instead. */
+    @Test
+    void fullClusterAcceptsAnOldSnapshotWhosePartsTogetherExceedTheCapacity() throws IOException {
+        var source = new LifecycleFixture(directory, "cluster.shards=1");
+        source.scenario.trainRange(0, 110);
+        ClusterModel model = source.createModel();
+        Path snapshot = source.takeSnapshot(
+                Reflection.newProxy(ClusterModel.class, (_, method, arguments) -> {
+                    Object result = method.invoke(model, arguments);
+                    return result instanceof SnapshotPart part && part.hasLifecycle()
+                            ? part.toBuilder()
+                                    .setLifecycle(
+                                            part.getLifecycle().toBuilder().setRowLimit(400))
+                                    .build()
+                            : result;
+                }),
+                false);
+        var fixture = new LifecycleFixture(directory, "table.max_rows=400", "cluster.shards=1");
 
         ModelRestorer.Result result = fixture.restoreSnapshot(snapshot);
 
@@ -134,7 +160,8 @@ class RestoreTest {
 
         assertThatThrownBy(() -> target.restoreSnapshot(snapshot))
                 .hasMessageContainingAll("rows for shard", "holds 250");
-        assertThat(Snapshot.openSnapshot(target.takeSnapshot()).getRowCount()).isZero();
+        assertThat(LifecycleFixture.openSnapshot(target.takeSnapshot()).getRowCount())
+                .isZero();
 
         ModelRestorer.Result result = target.restoreSnapshot(snapshot, target.createModel(), EVICTING_OPTIONS);
         assertThat(result.excessCount()).isPositive();
@@ -199,7 +226,8 @@ class RestoreTest {
         assertThatThrownBy(fixture::takeSnapshot).hasMessageContaining("restore_incomplete");
         fixture.restoreSnapshot(snapshot);
         assertThat(fixture.createModel().reportsIncompleteRestore()).isFalse();
-        assertThat(Snapshot.openSnapshot(fixture.takeSnapshot()).getRowCount()).isEqualTo(400);
+        assertThat(LifecycleFixture.openSnapshot(fixture.takeSnapshot()).getRowCount())
+                .isEqualTo(400);
     }
 
     /** Operation 17 has the dense network, and 18 is the finish. */
@@ -242,16 +270,18 @@ class RestoreTest {
         }
     }
 
-    @Test
-    void failsAndStaysIncompleteIfAnAcknowledgedOperationIsLost() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"2, operations that it acknowledged", "3, of 400 rows"})
+    void failsAndStaysIncompleteIfAnAcknowledgedOperationIsLost(int lostSegment, String expectedText)
+            throws IOException {
         var fixture = new LifecycleFixture(directory);
         fixture.scenario.trainRange(0, 100);
         Path snapshot = fixture.takeSnapshot();
         SimulatedModel model = fixture.createModel();
-        model.isLost = operation -> operation.getReplacedRange().getFirstSegment() == 2;
+        model.isLost = operation -> operation.getReplacedRange().getFirstSegment() == lostSegment;
 
         assertThatThrownBy(() -> fixture.restoreSnapshot(snapshot, model, DEFAULT_OPTIONS))
-                .hasMessageContaining("of 400 rows");
+                .hasMessageContaining(expectedText);
 
         assertThat(model.reportsIncompleteRestore()).isTrue();
     }
@@ -263,7 +293,7 @@ class RestoreTest {
         fixture.scenario.trainRange(0, 100);
         SimulatedModel model = fixture.createModel();
         model.beforeRead = request -> {
-            if (request.getFirstSegment() == 2) {
+            if (request.getFirstSegment() > 0) {
                 LifecycleFixture.runUnchecked(() -> fixture.restoreSnapshot(empty));
             }
         };

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores while a connector runs. Each record of its source is one event, whose IDs equal its offset. */
 class RestoredSourcesTest {
@@ -64,7 +63,7 @@ class RestoredSourcesTest {
     @Test
     void recordsThatAreReadImmediatelyAfterTheRewindTrainTheRestoredNetwork() throws IOException {
         SimulatedModel model = fixture.createModel();
-        model.afterSourceHold = () -> sendRecords(10, 20);
+        model.afterSourceUpdate = () -> sendRecords(10, 20);
 
         fixture.restoreSnapshot(snapshot, model, REWIND);
 
@@ -75,28 +74,36 @@ class RestoredSourcesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void recordsThatArriveDuringASnapshotAreTrainedOnceAfterItsRestore(boolean restartsIngest) throws IOException {
-        snapshot = fixture.takeSnapshot(
-                createModelThatRunsBeforeRows(() -> {
-                    if (restartsIngest) {
-                        restartIngest();
-                    }
-                    assertThatThrownBy(() -> sendRecords(20, 30)).hasMessageContaining("snapshot");
-                }),
-                false);
-        sendRecords(20, 30);
+        SimulatedModel model = createModelThatRunsBeforeRows(() -> {
+            sendRecords(20, 30);
+            fixture.readRows();
+        });
+        model.afterCut = () -> {
+            model.afterCut = () -> {};
+            sendRecords(30, 40);
+            if (restartsIngest) {
+                restartIngest();
+            }
+        };
+        snapshot = fixture.takeSnapshot(model, false);
+        sendRecords(40, 50);
 
         fixture.restoreSnapshot(snapshot, fixture.createModel(), REWIND);
-        sendRecords(20, 30);
+        long offset = model.listSources().getSources(0).getOffset();
+        sendRecords(offset, 50);
 
-        assertThat(fixture.readRows().values()).hasSize(120).allMatch(row -> row.eventCount() == 1);
+        assertThat(offset).isEqualTo(restartsIngest ? 40 : 30);
+        assertThat(fixture.readRows().values()).hasSize(200).allMatch(row -> row.eventCount() == 1);
+        assertThat(fixture.scenario.cluster.getHistory().getDenseEventCount()).isEqualTo(50);
     }
 
     @Test
-    void restoreKeepsARowThatARecordRecreatedBeforeTheSnapshotsHold() throws IOException {
+    void restoreKeepsARowThatARecordRecreatedBeforeTheSnapshotsCut() throws IOException {
         SimulatedModel model = fixture.createModel();
-        model.beforeSourceHold = () -> {
+        model.beforeCut = () -> {
             fixture.deleteUsers(20, 21);
             sendRecords(20, 21);
+            fixture.readRows();
         };
         snapshot = fixture.takeSnapshot(model, false);
 
@@ -106,25 +113,10 @@ class RestoredSourcesTest {
     }
 
     @Test
-    void noSourceAdvancesBetweenTheComparisonOfItsOffsetAndTheRewind() throws IOException {
-        SimulatedModel model = fixture.createModel();
-        model.beforeSourceUpdate =
-                () -> assertThatThrownBy(() -> sendRecords(20, 30)).hasMessageContaining("snapshot");
-
-        fixture.restoreSnapshot(snapshot, model, REWIND);
-        sendRecords(10, 30);
-
-        assertThat(fixture.readRows().values()).hasSize(120).allMatch(row -> row.eventCount() == 1);
-    }
-
-    @Test
-    void restoreFailsIfASourceAdvancesAfterItsHoldHasExpired() throws IOException {
+    void restoreFailsIfASourceAdvancesBetweenTheComparisonOfItsOffsetAndTheRewind() throws IOException {
         SimulatedModel model = fixture.createModel();
         model.expectsRefusedUpdate = true;
-        model.beforeSourceUpdate = () -> {
-            fixture.scenario.simulator.runFor(SourceNames.HOLD_TIMEOUT.plusSeconds(2));
-            sendRecords(20, 30);
-        };
+        model.beforeSourceUpdate = () -> sendRecords(20, 30);
 
         assertThatThrownBy(() -> fixture.restoreSnapshot(snapshot, model, REWIND))
                 .hasMessageContainingAll("moved from offset 20 to 30", "run the command again");
@@ -136,9 +128,6 @@ class RestoredSourcesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A snapshot holds the sources, because it reads its rows at several versions",
-            withExceptions = AssertionError.class)
     void sourcesAdvanceWhileASnapshotReadsItsRows() throws IOException {
         var failure = new AtomicReference<Throwable>();
 
@@ -146,17 +135,6 @@ class RestoredSourcesTest {
                 createModelThatRunsBeforeRows(() -> failure.set(catchThrowable(() -> sendRecords(20, 30)))), false);
 
         assertThat(failure.get()).isNull();
-    }
-
-    @Test
-    void snapshotFailsIfASourceAdvancesAfterTheHoldHasExpired() {
-        SimulatedModel model = createModelThatRunsBeforeRows(() -> {
-            fixture.scenario.simulator.runFor(SourceNames.HOLD_TIMEOUT.plusSeconds(2));
-            sendRecords(20, 30);
-        });
-
-        assertThatThrownBy(() -> fixture.takeSnapshot(model, false))
-                .hasMessageContaining("the snapshot is inconsistent");
     }
 
     @Test
@@ -214,7 +192,7 @@ class RestoredSourcesTest {
     private SimulatedModel createModelThatRunsBeforeRows(Runnable action) {
         SimulatedModel model = fixture.createModel();
         model.beforeRead = request -> {
-            if (!request.getLifecycleOnly()) {
+            if (request.getMinVersion() > 0) {
                 model.beforeRead = _ -> {};
                 action.run();
             }

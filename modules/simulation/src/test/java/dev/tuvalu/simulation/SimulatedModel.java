@@ -1,22 +1,28 @@
 package dev.tuvalu.simulation;
 
 import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.Cut;
+import dev.tuvalu.api.v1.OperationState;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
-import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SnapshotSteps;
+import dev.tuvalu.api.v1.SnapshotStepsRequest;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.snapshot.ClusterModel;
-import java.io.Closeable;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -29,6 +35,8 @@ final class SimulatedModel implements ClusterModel {
     private final SimulatedCluster cluster;
     private Token sentToken = Token.EMPTY;
 
+    Cut lastCut = Cut.getDefaultInstance();
+
     /** These let a test act in the middle of a command. */
     Consumer<RowOperation> beforeOperation = _ -> {};
 
@@ -39,8 +47,9 @@ final class SimulatedModel implements ClusterModel {
     /** Bypasses the traffic, which repeats each source update, checks it against the history, and fails on a refusal. */
     boolean expectsRefusedUpdate;
 
-    Runnable beforeSourceHold = () -> {};
-    Runnable afterSourceHold = () -> {};
+    Runnable afterSourceUpdate = () -> {};
+    Runnable beforeCut = () -> {};
+    Runnable afterCut = () -> {};
 
     SimulatedModel(Scenario scenario) {
         this.scenario = scenario;
@@ -77,23 +86,68 @@ final class SimulatedModel implements ClusterModel {
             // Only a fenced response has no token.
             boolean isFenced = cluster.awaitResult(scenario.traffic.updateSources(request), Scenario.TIMEOUT)
                     .isEmpty();
+            afterSourceUpdate.run();
             return TokenResponse.newBuilder().setFenced(isFenced).build();
         }
         return retryCall(() -> cluster.drawNode(Role.INGEST)
                 .callService(services -> services.ingest().updateSources(request)));
     }
 
-    /** It is never renewed, like that of a paused command. */
     @Override
-    public Closeable holdSources() {
-        beforeSourceHold.run();
-        String name = SourceNames.formatHold(Long.toString(scenario.simulator.getNanos()));
-        var update = UpdateSourcesRequest.newBuilder().setBatchId(name);
-        sendUpdate(update.clone().addSources(Source.newBuilder().setName(name)));
-        return () -> {
-            sendUpdate(update.addRemovedNames(name));
-            afterSourceHold.run();
-        };
+    public synchronized SnapshotSteps readSteps(SnapshotStepsRequest request) {
+        return retryCall(() -> cluster.drawNode(Role.TRAINER)
+                .callService(services -> services.admin().readSnapshotSteps(request)));
+    }
+
+    @Override
+    public Cut createCut(String minToken) {
+        beforeCut.run();
+        Cut cut = retryCall(() -> cluster.getClient().createCut(cluster.drawNode(Role.TRAINER), minToken));
+        lastCut = cut;
+        afterCut.run();
+        return cut;
+    }
+
+    @Override
+    public Optional<SourceList> listSourcesAt(String cutToken) {
+        return retryCall(() -> cluster.getClient()
+                .listSourcesAt(cluster.drawNode(Role.INGEST), cutToken)
+                .thenApply(Optional::of)
+                .exceptionallyCompose(error -> EventLoop.unwrapFailure(error) instanceof TuvaluException failure
+                                && failure.getCode() == ErrorCode.STALE
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(error)));
+    }
+
+    @Override
+    public CompletableFuture<RestoreRowsResponse> startRestoreRows(RestoreRowsRequest request) {
+        RowOperation operation = request.getOperation();
+        beforeOperation.accept(operation);
+        var state = OperationState.newBuilder()
+                .setRestoreId(operation.getRestoreId())
+                .setRestoreSequence(operation.getRestoreSequence());
+        return CompletableFuture.completedFuture(
+                isLost.test(operation)
+                        ? RestoreRowsResponse.newBuilder()
+                                .setOperationState(state)
+                                .build()
+                        : restoreRows(request));
+    }
+
+    @Override
+    public RestoreRowsResponse restoreRows(RestoreRowsRequest request) {
+        return retryCall(() -> cluster.getClient().restoreRows(cluster.drawNode(Role.TRAINER), request));
+    }
+
+    /** With the next method, this leaves the simulator to one thread until the cut, so a test is deterministic. */
+    @Override
+    public int getMaxThreadCount() {
+        return 1;
+    }
+
+    @Override
+    public Duration getStepPollInterval() {
+        return Duration.ofDays(1);
     }
 
     @Override
@@ -130,17 +184,15 @@ final class SimulatedModel implements ClusterModel {
         cluster.runUntil(description, condition, Scenario.TIMEOUT);
     }
 
-    private void sendUpdate(UpdateSourcesRequest.Builder update) {
-        var _ = retryCall(() -> cluster.getClient().updateSources(cluster.drawNode(Role.INGEST), update.build()));
-    }
-
     private <T> T retryCall(Supplier<CompletableFuture<T>> call) {
         long deadlineNanos = scenario.simulator.getNanos() + Scenario.TIMEOUT.toNanos();
         while (true) {
             try {
                 return cluster.awaitResult(call.get(), Scenario.TIMEOUT);
             } catch (TuvaluException error) {
-                if (error.getCode() == ErrorCode.INVALID_ARGUMENT || scenario.simulator.getNanos() > deadlineNanos) {
+                if (error.getCode() == ErrorCode.INVALID_ARGUMENT
+                        || error.getCode() == ErrorCode.DATA_LOSS
+                        || scenario.simulator.getNanos() > deadlineNanos) {
                     throw error;
                 }
             }

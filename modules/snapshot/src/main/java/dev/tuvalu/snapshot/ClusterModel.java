@@ -1,19 +1,26 @@
 package dev.tuvalu.snapshot;
 
 import com.typesafe.config.Config;
-import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.v1.Cut;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ShardLifecycle;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SnapshotSteps;
+import dev.tuvalu.api.v1.SnapshotStepsRequest;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
-import java.io.Closeable;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /** The model of a running cluster. Each method blocks, repeats failed calls, and throws {@code UNAVAILABLE} after a timeout. */
@@ -25,14 +32,37 @@ public interface ClusterModel {
     /** Thread-safe. */
     SnapshotPart readPart(SnapshotPartRequest request);
 
+    /** Thread-safe. */
+    SnapshotSteps readSteps(SnapshotStepsRequest request);
+
+    Cut createCut(String minToken);
+
+    /** Returns nothing if a partition's leader no longer has the sources of that cut. */
+    Optional<SourceList> listSourcesAt(String cutToken);
+
+    /** Thread-safe. */
+    RestoreRowsResponse restoreRows(RestoreRowsRequest request);
+
+    /** Makes one attempt of {@link #restoreRows}, and may return before its response. Thread-safe. */
+    default CompletableFuture<RestoreRowsResponse> startRestoreRows(RestoreRowsRequest request) {
+        return CompletableFuture.completedFuture(restoreRows(request));
+    }
+
+    /** Returns the number of shards that a command copies at once. */
+    default int getMaxThreadCount() {
+        return ShardTasks.MAX_THREAD_COUNT;
+    }
+
+    /** Returns the pause between two reads of a shard's latest steps. */
+    default Duration getStepPollInterval() {
+        return Duration.ofMillis(100);
+    }
+
     RowsResponse getRows(RowsRequest request);
 
     SourceList listSources();
 
     TokenResponse updateSources(UpdateSourcesRequest request);
-
-    /** Makes the cluster refuse the batches of all sources until the result is closed. A long fault can end the hold earlier. */
-    Closeable holdSources();
 
     /** May return before the acknowledgement. */
     void sendOperation(RowOperation operation);
@@ -46,17 +76,23 @@ public interface ClusterModel {
     /** Waits until {@code condition} holds, and then until no node has an earlier verdict in its cache. */
     void waitForVerdict(String description, BooleanSupplier condition);
 
-    /** Returns the settings that define the model. */
-    default Config readModelConfig() {
-        var request = SnapshotPartRequest.newBuilder().setShard(getTopology().getShardCount());
-        return ConfigFactory.parseString(readPart(request.build()).getModelConfig())
-                .withFallback(ConfigFactory.defaultReference());
+    /** Returns the settings that define the model, as a configuration file. */
+    default String readModelConfigText() {
+        return readPart(SnapshotPartRequest.newBuilder()
+                        .setShard(getTopology().getShardCount())
+                        .build())
+                .getModelConfig();
     }
 
-    default ShardLifecycle readLifecycle(int shard, String minToken) {
+    default Config readModelConfig() {
+        return SnapshotFormat.parseModelConfig(readModelConfigText());
+    }
+
+    default ShardLifecycle readLifecycle(int shard, String minToken, long minVersion) {
         return readPart(SnapshotPartRequest.newBuilder()
                         .setShard(shard)
                         .setMinToken(minToken)
+                        .setMinVersion(minVersion)
                         .setLifecycleOnly(true)
                         .build())
                 .getLifecycle();
@@ -64,9 +100,16 @@ public interface ClusterModel {
 
     /** Reflects everything that was acknowledged before the call. */
     default ModelLifecycle readLifecycle() {
-        String barrier = createBarrier();
+        return readLifecycle(createBarrier());
+    }
+
+    default ModelLifecycle readLifecycle(String minToken) {
+        return readLifecycle(minToken, _ -> 0);
+    }
+
+    default ModelLifecycle readLifecycle(String minToken, IntToLongFunction getMinVersion) {
         return new ModelLifecycle(IntStream.rangeClosed(0, getTopology().getShardCount())
-                .mapToObj(shard -> readLifecycle(shard, barrier))
+                .mapToObj(shard -> readLifecycle(shard, minToken, getMinVersion.applyAsLong(shard)))
                 .toList());
     }
 }

@@ -18,6 +18,13 @@ public record ModelLifecycle(List<ShardLifecycle> shards) {
         return DeletionSet.fromRecords(Lists.transform(shards, ShardLifecycle::getDeletions));
     }
 
+    /** A full record takes about 50 MB. */
+    ModelLifecycle removeDeletions() {
+        return new ModelLifecycle(shards.stream()
+                .map(shard -> shard.toBuilder().clearDeletions().build())
+                .toList());
+    }
+
     /** Keeps each shard's latest and truncated timestamps. */
     ModelLifecycle selectDeletionsMissingFrom(DeletionSet known) {
         return new ModelLifecycle(shards.stream()

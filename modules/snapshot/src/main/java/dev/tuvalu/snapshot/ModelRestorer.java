@@ -7,6 +7,7 @@ import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DeletionRecord;
+import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowOperation.RestorePhase;
@@ -14,13 +15,15 @@ import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.data.DeletionSet;
+import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowOperations;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * One restore. Before its first change it checks everything that it can, and selects the rows that fit. It then:
@@ -28,7 +31,7 @@ import java.util.random.RandomGenerator;
  * <ol>
  *   <li>begins, which supersedes any incomplete restore, and waits until the verdict says so;
  *   <li>sets the dense network, whose embedding seeds must be in effect when concurrent events train restored rows;
- *   <li>replaces every key range without evicting, because an eviction would prefer the restored rows, which are idle, to
+ *   <li>replaces every key range, by calls to the shards' owners and without evicting, because an eviction would prefer the restored rows, which are idle, to
  *       those that later ranges delete;
  *   <li>writes the rows again if a full shard has omitted or evicted any. Only the rows of concurrent events now share
  *       the capacity with them;
@@ -38,7 +41,6 @@ import java.util.random.RandomGenerator;
  * </ol>
  */
 public final class ModelRestorer {
-    private static final int OPERATIONS_PER_SUPERSESSION_CHECK = 16;
 
     /** {@code otherClusters} supply further records of deletions. */
     public record Options(
@@ -72,9 +74,9 @@ public final class ModelRestorer {
     private final RestoreDeletions deletions;
     private RowSelection selection = RowSelection.ALL_ROWS;
     private String beginToken = "";
-    private long sentOperationCount;
-    private long sentRowCount;
-    private long unselectedRowCount;
+    private final List<ShardWriter> writers;
+    private final LongAdder sentRowCount = new LongAdder();
+    private final LongAdder unselectedRowCount = new LongAdder();
 
     public ModelRestorer(ClusterModel cluster, Snapshot snapshot, Options options, RandomGenerator random) {
         checkArgument(
@@ -86,6 +88,9 @@ public final class ModelRestorer {
         this.allowEviction = options.allowEviction();
         this.restoreId = random.nextLong(1, Long.MAX_VALUE);
         this.plan = new RestorePlan(snapshot.getModelConfig(), cluster.readModelConfig());
+        this.writers = IntStream.rangeClosed(0, plan.getTargetSchema().getDenseShard())
+                .mapToObj(shard -> new ShardWriter(cluster, shard, restoreId))
+                .toList();
         this.deletions = new RestoreDeletions(
                 snapshot.getLifecycle(), options.otherClusters(), options.allowUnrecordedDeletions());
     }
@@ -107,10 +112,7 @@ public final class ModelRestorer {
             setDenseModel(denseOperation);
             Result result = restoreRows();
             setDenseModel(denseOperation);
-            // Without a hold, a batch between the comparison of an offset and its update would fail the restore.
-            try (var _ = cluster.holdSources()) {
-                restoreSources(initialSources);
-            }
+            restoreSources(initialSources);
             finishRestore();
             return result;
         } catch (TuvaluException | IllegalArgumentException | IOException error) {
@@ -147,12 +149,12 @@ public final class ModelRestorer {
         }
         // The capacity may have fallen since the first check.
         long excessCount = Math.max(
-                unselectedRowCount,
+                unselectedRowCount.sum(),
                 sweep.hasReachedCapacity()
                         ? createCapacity(sweep.lifecycle()).countExcessRows(sweep.lifecycle(), allowEviction)
                         : 0);
         checkArgument(
-                sweep.omittedCount() <= excessCount - unselectedRowCount,
+                sweep.omittedCount() <= excessCount - unselectedRowCount.sum(),
                 "%s rows did not fit, because the row capacity fell",
                 sweep.omittedCount());
         deletions.checkCompleteness(sweep.lifecycle());
@@ -166,36 +168,54 @@ public final class ModelRestorer {
     private Sweep writeRows(ModelLifecycle before, Function<RowOperation, RowOperation.Builder> prepareOperation)
             throws IOException {
         DeletionSet deleted = deletions.selectLaterDeletions(before);
-        sentRowCount = 0;
-        unselectedRowCount = 0;
+        sentRowCount.reset();
+        unselectedRowCount.reset();
         for (UnaryOperator<RowOperation> pass : plan.listPasses()) {
-            snapshot.readOperations("Restoring", operation -> {
-                RowOperation retained = deleted.removeDeletedRows(plan.getTargetSchema(), pass.apply(operation));
-                RowOperation selected = selection.removeUnselectedRows(plan.getTargetSchema(), retained);
-                sentRowCount += RowOperations.countWrittenRows(selected);
-                unselectedRowCount +=
-                        RowOperations.countWrittenRows(retained) - RowOperations.countWrittenRows(selected);
-                sendOperation(prepareOperation.apply(selected));
-                if (++sentOperationCount % OPERATIONS_PER_SUPERSESSION_CHECK == 0 && isSuperseded()) {
-                    throw createSupersessionError();
-                }
-            });
-            cluster.waitUntilVisible();
+            snapshot.readOperations(
+                    "Restoring",
+                    cluster.getMaxThreadCount(),
+                    operation -> {
+                        RowOperation retained =
+                                deleted.removeDeletedRows(plan.getTargetSchema(), pass.apply(operation));
+                        RowOperation selected = selection.removeUnselectedRows(plan.getTargetSchema(), retained);
+                        sentRowCount.add(RowOperations.countWrittenRows(selected));
+                        unselectedRowCount.add(
+                                RowOperations.countWrittenRows(retained) - RowOperations.countWrittenRows(selected));
+                        sendToOwners(prepareOperation.apply(selected).build());
+                    },
+                    _ -> writers.forEach(ShardWriter::waitUntilCommitted));
         }
         ModelLifecycle after = readOwnLifecycle();
         long receivedRowCount = after.countSince(before, OperationState::getReceivedRowCount);
-        if (receivedRowCount != sentRowCount) {
+        if (receivedRowCount != sentRowCount.sum()) {
             throw new IOException("The shards received %d of %d rows, so a log has lost entries"
-                    .formatted(receivedRowCount, sentRowCount));
+                    .formatted(receivedRowCount, sentRowCount.sum()));
         }
         return new Sweep(
                 after,
                 snapshot.getRowCount()
-                        - sentRowCount
-                        - unselectedRowCount
+                        - sentRowCount.sum()
+                        - unselectedRowCount.sum()
                         + after.countSince(before, OperationState::getSkippedRowCount),
                 after.countSince(before, OperationState::getOmittedRowCount),
                 after.countSince(before, OperationState::getEvictedRowCount));
+    }
+
+    private void sendToOwners(RowOperation operation) {
+        int shardCount = plan.getTargetSchema().shardCount();
+        KeyRange range = operation.getReplacedRange();
+        int firstShard = KeyBatch.selectShard(range.getMinHash(), shardCount);
+        // The rows of an operation with a range are inside it.
+        if (operation.hasReplacedRange() && firstShard == KeyBatch.selectShard(range.getMaxHash(), shardCount)) {
+            writers.get(firstShard).sendOperation(operation);
+            return;
+        }
+        List<RowOperation> parts = RowOperations.splitOperation(plan.getTargetSchema(), operation);
+        for (int shard = 0; shard < shardCount; shard++) {
+            if (parts.get(shard).getSerializedSize() > 0) {
+                writers.get(shard).sendOperation(parts.get(shard));
+            }
+        }
     }
 
     private void restoreSources(SourceList initialSources) {
@@ -238,13 +258,15 @@ public final class ModelRestorer {
     private String createOwnBarrier() {
         String barrier = cluster.createBarrier();
         if (isSuperseded(barrier)) {
-            throw createSupersessionError();
+            throw ShardWriter.createSupersessionError();
         }
         return barrier;
     }
 
     private void finishRestore() throws IOException {
-        sendOperation(RowOperation.newBuilder().setRestorePhase(RestorePhase.RESTORE_PHASE_FINISH));
+        var finish = RowOperation.newBuilder().setRestorePhase(RestorePhase.RESTORE_PHASE_FINISH);
+        snapshot.getOrigin().ifPresent(finish::setSnapshotOrigin);
+        sendOperation(finish);
         cluster.waitUntilVisible();
         readOwnLifecycle().checkNoIncompleteRestore();
         cluster.waitForVerdict(
@@ -262,9 +284,10 @@ public final class ModelRestorer {
 
     /** Throws unless this is the latest restore of every shard. */
     private ModelLifecycle readOwnLifecycle() {
-        ModelLifecycle lifecycle = cluster.readLifecycle();
+        ModelLifecycle lifecycle = cluster.readLifecycle(
+                cluster.createBarrier(), shard -> writers.get(shard).waitUntilCommitted());
         if (lifecycle.streamStates().anyMatch(state -> state.getRestoreId() != restoreId)) {
-            throw createSupersessionError();
+            throw ShardWriter.createSupersessionError();
         }
         return lifecycle;
     }
@@ -274,13 +297,9 @@ public final class ModelRestorer {
     }
 
     private boolean isSuperseded(String minToken) {
-        return cluster.readLifecycle(plan.getTargetSchema().getDenseShard(), minToken)
+        return cluster.readLifecycle(plan.getTargetSchema().getDenseShard(), minToken, 0)
                         .getOperationState()
                         .getRestoreId()
                 != restoreId;
-    }
-
-    private static CancellationException createSupersessionError() {
-        return new CancellationException("This restore was superseded by a later one");
     }
 }

@@ -20,7 +20,7 @@ record RestoreCapacity(Snapshot snapshot, RestorePlan plan, DeletionSet deletion
     /**
      * Returns the number of rows that do not fit, and throws {@link IllegalArgumentException} if any is too many.
      *
-     * <p>The parts of a shard that was evicting are read at different times, and can together exceed its limit. A shard with
+     * <p>Before format version 3, the parts of a shard that was evicting were read at different times, and can together exceed its limit. A shard with
      * the same keys and at least that limit accepts them, because the source had evicted as many by the snapshot's end.
      */
     long countExcessRows(ModelLifecycle cluster, boolean allowEviction) throws IOException {
@@ -86,17 +86,21 @@ record RestoreCapacity(Snapshot snapshot, RestorePlan plan, DeletionSet deletion
     /** Passes on the rows that are not deleted, with the cluster's feature IDs. The calls of {@code consumer} do not overlap. */
     private void readRows(String taskName, BiConsumer<RowValues, KeyBatch> consumer) throws IOException {
         var lock = new Object();
-        snapshot.readOperationsConcurrently(taskName, operation -> {
-            for (UnaryOperator<RowOperation> pass : plan.listPasses()) {
-                RowValues rows = deletions
-                        .removeDeletedRows(plan.getTargetSchema(), pass.apply(operation))
-                        .getWrittenRows();
-                KeyBatch keys = RowOperations.decodeKeys(rows.getKeys());
-                synchronized (lock) {
-                    consumer.accept(rows, keys);
-                }
-            }
-        });
+        snapshot.readOperations(
+                taskName,
+                ShardTasks.MAX_THREAD_COUNT,
+                operation -> {
+                    for (UnaryOperator<RowOperation> pass : plan.listPasses()) {
+                        RowValues rows = deletions
+                                .removeDeletedRows(plan.getTargetSchema(), pass.apply(operation))
+                                .getWrittenRows();
+                        KeyBatch keys = RowOperations.decodeKeys(rows.getKeys());
+                        synchronized (lock) {
+                            consumer.accept(rows, keys);
+                        }
+                    }
+                },
+                _ -> {});
     }
 
     private long[] countRowsByShard(int shardCount) throws IOException {

@@ -2,32 +2,24 @@ package dev.tuvalu.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashingInputStream;
-import com.google.common.io.Closer;
-import com.google.common.io.MoreFiles;
 import com.typesafe.config.Config;
-import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.SnapshotOrigin;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.dataset.Progress;
-import java.io.BufferedInputStream;
+import dev.tuvalu.snapshot.store.SnapshotStore;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
-/** A snapshot directory whose files all have their recorded checksums. */
+/** A snapshot whose files all have their recorded checksums. */
 public final class Snapshot {
 
-    private final Path directory;
     private final SnapshotFiles files;
     private final ModelLifecycle lifecycle;
     private final Optional<SnapshotSources> sources;
@@ -36,17 +28,16 @@ public final class Snapshot {
     private final DenseModel denseModel;
     private final List<String> shardFiles;
 
-    private Snapshot(Path directory) throws IOException {
-        this.directory = directory;
-        this.files = new SnapshotFiles(directory);
+    private Snapshot(SnapshotStore store) throws IOException {
+        this.files = new SnapshotFiles(store);
         this.manifest = files.getManifest();
         if (!manifest.hasPath("row_count")) {
-            throw new IOException(directory + " was written with --deletions-only, and holds no model");
+            throw new IOException(store + " was written with --deletions-only, and holds no model");
         }
         this.lifecycle = files.readLifecycle();
         this.sources = SnapshotSources.readSources(files);
-        // The defaults supply the keys that were added after the snapshot's release.
-        this.modelConfig = files.readConfig(SnapshotFormat.CONFIG_FILE).withFallback(ConfigFactory.defaultReference());
+        this.modelConfig = SnapshotFormat.parseModelConfig(
+                files.readFile(SnapshotFormat.CONFIG_FILE).toStringUtf8());
         this.denseModel = requireNonNull(RowOperation.parseDelimitedFrom(
                         files.readFile(SnapshotFormat.DENSE_FILE).newInput()))
                 .getDenseModel();
@@ -56,13 +47,11 @@ public final class Snapshot {
     }
 
     /** Reads every file once. Throws {@link IOException} if the snapshot is incomplete, damaged or of a newer format. */
-    public static Snapshot openSnapshot(Path directory) throws IOException {
-        var snapshot = new Snapshot(directory);
+    public static Snapshot openSnapshot(SnapshotStore store) throws IOException {
+        var snapshot = new Snapshot(store);
         try (var progress = Progress.createLoggedProgress("Verifying", snapshot.shardFiles.size(), " files", 1)) {
-            ShardTasks.runForEachShard(snapshot.shardFiles.size(), shard -> {
-                String name = snapshot.shardFiles.get(shard);
-                snapshot.files.verifyChecksum(
-                        name, MoreFiles.asByteSource(directory.resolve(name)).hash(Hashing.sha256()));
+            ShardTasks.runForEachShard(snapshot.shardFiles.size(), ShardTasks.MAX_THREAD_COUNT, shard -> {
+                snapshot.files.streamFile(snapshot.shardFiles.get(shard), _ -> {});
                 progress.addCount(1);
             });
         }
@@ -93,43 +82,33 @@ public final class Snapshot {
         return denseModel;
     }
 
-    /** Passes on the sparse shards' operations, one of each shard in turn, so that all owners work at the same time. */
-    public void readOperations(String taskName, Consumer<RowOperation> consumer) throws IOException {
-        try (var progress = createRowProgress(taskName)) {
-            readFiles(shardFiles, progress, consumer);
-        }
+    /** Returns nothing for format versions 1 and 2, which are no cut. */
+    public Optional<SnapshotOrigin> getOrigin() {
+        return manifest.hasPath("event_offsets")
+                ? Optional.of(SnapshotOrigin.newBuilder()
+                        .setClusterId(manifest.getString("cluster_id"))
+                        .setIncarnation(manifest.getString("incarnation"))
+                        .addAllEventOffsets(manifest.getLongList("event_offsets"))
+                        .build())
+                : Optional.empty();
     }
 
-    /** Passes on the sparse shards' operations in any order. {@code consumer} must be thread-safe. */
-    void readOperationsConcurrently(String taskName, Consumer<RowOperation> consumer) throws IOException {
-        try (var progress = createRowProgress(taskName)) {
-            ShardTasks.runForEachShard(
-                    shardFiles.size(), shard -> readFiles(List.of(shardFiles.get(shard)), progress, consumer));
-        }
-    }
-
-    private Progress createRowProgress(String taskName) {
-        return Progress.createLoggedProgress(taskName, getRowCount(), "k rows", 1000);
-    }
-
-    private void readFiles(List<String> names, Progress progress, Consumer<RowOperation> consumer) throws IOException {
-        try (var closer = Closer.create()) {
-            var inputs = new ArrayDeque<Map.Entry<String, HashingInputStream>>();
-            for (String name : names) {
-                var bytes = new BufferedInputStream(
-                        closer.register(Files.newInputStream(directory.resolve(name))), 1 << 16);
-                inputs.add(Map.entry(name, new HashingInputStream(Hashing.sha256(), bytes)));
-            }
-            for (var input = inputs.poll(); input != null; input = inputs.poll()) {
-                RowOperation operation = RowOperation.parseDelimitedFrom(input.getValue());
-                if (operation == null) {
-                    files.verifyChecksum(input.getKey(), input.getValue().hash());
-                } else {
-                    consumer.accept(operation);
-                    progress.addCount(RowOperations.countWrittenRows(operation));
-                    inputs.add(input);
-                }
-            }
+    /** Passes on the sparse shards' operations. Each shard is read in order by one of the threads, which then runs {@code onShardEnd}. */
+    public void readOperations(
+            String taskName, int threadCount, Consumer<RowOperation> consumer, IntConsumer onShardEnd)
+            throws IOException {
+        try (var progress = Progress.createLoggedProgress(taskName, getRowCount(), "k rows", 1000)) {
+            ShardTasks.runForEachShard(shardFiles.size(), threadCount, shard -> {
+                files.streamFile(shardFiles.get(shard), input -> {
+                    for (var operation = RowOperation.parseDelimitedFrom(input);
+                            operation != null;
+                            operation = RowOperation.parseDelimitedFrom(input)) {
+                        consumer.accept(operation);
+                        progress.addCount(RowOperations.countWrittenRows(operation));
+                    }
+                });
+                onShardEnd.accept(shard);
+            });
         }
     }
 }

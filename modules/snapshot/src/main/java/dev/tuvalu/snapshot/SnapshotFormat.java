@@ -1,19 +1,25 @@
 package dev.tuvalu.snapshot;
 
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
+
 /**
  * The files of a snapshot directory.
  *
  * <pre>
- * manifest.json  format_version, created_at and row_count
- * lifecycle.bin  from version 2: a ShardLifecycle message per shard, each after its length, read before any row
- * sources.txtpb  from version 2: a SourceList message as text, read before any row; sources-after.txtpb is read last
+ * manifest.json  format_version, created_at and row_count; from version 3 also the fields of a SnapshotOrigin
+ * lifecycle.bin  from version 2: a ShardLifecycle message per shard, each after its length
+ * sources.txtpb  from version 2: a SourceList message as text
  * model.conf     the settings that define the model, as a configuration file
  * shard-N.bin    RowOperation messages, each after its length as a varint, whose ranges cover shard N
  * dense.bin      one such message, with the dense model
  * SHA256SUMS     the SHA-256 of each other file, as sha256sum writes it
  * </pre>
  *
- * <p>The checksum file gets its name last, after the others are synced. A directory without it is no snapshot. One
+ * <p>From version 3, all files reflect one cut. In version 2, the lifecycle and the sources were read before any row, and
+ * sources-after.txtpb has the sources after the last row.
+ *
+ * <p>The checksum file is written last, after the others are durable. A directory without it is no snapshot. One
  * without row_count holds only the record of deletions.
  */
 final class SnapshotFormat {
@@ -24,10 +30,15 @@ final class SnapshotFormat {
     static final String SOURCES_FILE = "sources.txtpb";
     static final String LATER_SOURCES_FILE = "sources-after.txtpb";
     static final String DENSE_FILE = "dense.bin";
-    static final String CHECKSUM_FILE = "SHA256SUMS";
+
     static final String CHECKSUM_SEPARATOR = "  ";
 
     private SnapshotFormat() {}
+
+    /** The defaults supply the keys that were added after the text's release. */
+    static Config parseModelConfig(String text) {
+        return ConfigFactory.parseString(text).withFallback(ConfigFactory.defaultReference());
+    }
 
     static String getShardFile(int shard) {
         return "shard-%d.bin".formatted(shard);

@@ -2,7 +2,6 @@ package dev.tuvalu.snapshot;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
 import com.google.protobuf.TextFormat;
 import dev.tuvalu.api.Fingerprint;
@@ -17,7 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The offsets of the sources around a snapshot. They differ only in one that was written without a hold, up to release 0.2.0.
+ * The offsets of the sources around a snapshot. They can differ only in format version 2, which is no cut.
  *
  * @param before every row reflects the records below these offsets
  * @param after no row reflects a record from these offsets on
@@ -25,11 +24,13 @@ import java.util.Optional;
 public record SnapshotSources(SourceList before, SourceList after) {
     /** Returns nothing for format version 1. */
     public static Optional<SnapshotSources> readSources(SnapshotFiles files) throws IOException {
-        return files.getManifest().getInt("format_version") == 1
-                ? Optional.empty()
-                : Optional.of(new SnapshotSources(
-                        readList(files, SnapshotFormat.SOURCES_FILE),
-                        readList(files, SnapshotFormat.LATER_SOURCES_FILE)));
+        int version = files.getManifest().getInt("format_version");
+        if (version == 1) {
+            return Optional.empty();
+        }
+        SourceList sources = readList(files, SnapshotFormat.SOURCES_FILE);
+        return Optional.of(new SnapshotSources(
+                sources, version == 2 ? readList(files, SnapshotFormat.LATER_SOURCES_FILE) : sources));
     }
 
     /** Returns the number of offsets by which {@code sources} are ahead of those before the snapshot. */
@@ -46,21 +47,12 @@ public record SnapshotSources(SourceList before, SourceList after) {
                 .reduce(0, LongMath::saturatedAdd);
     }
 
-    /** A source that has moved has records that are in only some rows, so no offset would train each record once. */
-    void checkNoSourceMoved() throws IOException {
-        if (!indexNonzeroOffsets(before).equals(indexNonzeroOffsets(after))) {
-            throw new IOException(
-                    "The offsets of the sources changed while the rows were read, so the snapshot is inconsistent. Either they were set, or the hold on them failed, as after a pause of %d s or with an older ingest node; run the command again"
-                            .formatted(SourceNames.HOLD_TIMEOUT.toSeconds()));
-        }
-    }
-
     /** Returns the offsets that a restore sets. A rewind moves a source that began after the snapshot to 0. */
     List<Source> listChanges(SourceList current, boolean rewinds) {
         boolean isComplete = !hasUnknownOffsets();
         var changes = new HashMap<>(SourceNames.indexSources(before.getSourcesList()));
         // A cluster of release 0.2.0 lists the snapshot's own hold as a source.
-        changes.values().removeIf(source -> SourceNames.isHold(source.getName()));
+        changes.values().removeIf(source -> SourceNames.isLegacyHold(source.getName()));
         SourceNames.indexSources(current.getSourcesList()).forEach((fingerprint, source) -> {
             if (rewinds) {
                 if (isComplete) {
@@ -127,12 +119,6 @@ public record SnapshotSources(SourceList before, SourceList after) {
                             : source;
                 })
                 .toList();
-    }
-
-    private static Map<Fingerprint, Long> indexNonzeroOffsets(SourceList sources) {
-        return Maps.filterValues(
-                Maps.transformValues(SourceNames.indexSources(sources.getSourcesList()), Source::getOffset),
-                offset -> offset != 0);
     }
 
     private static SourceList readList(SnapshotFiles files, String name) throws IOException {

@@ -3,7 +3,8 @@ package dev.tuvalu.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.v1.DeletionRecord;
-import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.snapshot.store.DirectoryStore;
+import dev.tuvalu.snapshot.store.SnapshotStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,15 +28,9 @@ class SnapshotFilesTest {
                 .containsExactly(createRecord(4, 5), createRecord(6, 6), createRecord(5, 4));
     }
 
-    private Path writeSnapshot(long deletionCount) throws IOException {
-        Path output = directory.resolve("snapshot-" + deletionCount);
-        var part = SnapshotPart.newBuilder().setModelConfig("cluster.shards = 1");
-        part.getOperationBuilder().getDenseModelBuilder();
-        part.getLifecycleBuilder().setDeletions(createRecord(1, deletionCount));
-        SnapshotPart densePart = part.build();
-        SnapshotPart sparsePart = part.clearOperation().build();
-        SnapshotWriter.writeSnapshot(
-                output, new ReadOnlyModel(1, request -> request.getShard() == 0 ? sparsePart : densePart), false);
+    private SnapshotStore writeSnapshot(long deletionCount) throws IOException {
+        var output = new DirectoryStore(directory.resolve("snapshot-" + deletionCount));
+        SnapshotWriter.writeSnapshot(output, new ReadOnlyModel(1, createRecord(1, deletionCount), _ -> {}));
         return output;
     }
 

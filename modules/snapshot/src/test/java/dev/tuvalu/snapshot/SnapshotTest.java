@@ -8,10 +8,9 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
-import dev.tuvalu.api.v1.RowOperation;
-import dev.tuvalu.api.v1.SnapshotPart;
-import dev.tuvalu.api.v1.SnapshotPartRequest;
-import dev.tuvalu.core.data.RowValuesBuilder;
+import dev.tuvalu.api.v1.DeletionRecord;
+import dev.tuvalu.api.v1.SnapshotOrigin;
+import dev.tuvalu.snapshot.store.DirectoryStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,7 +19,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,32 +26,39 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SnapshotTest {
     private static final int SHARD_COUNT = 2;
-    private static final int PARTS_PER_SHARD = 2;
+    private static final ReadOnlyModel MODEL = new ReadOnlyModel(SHARD_COUNT);
 
     @TempDir
     Path directory;
 
     @Test
-    void readsTheWrittenOperationsAlternatingBetweenShards() throws IOException {
-        assertThat(writeSnapshot(SnapshotTest::createPart)).isEqualTo(4);
+    void readsTheWrittenRowsAndTheirOrigin() throws IOException {
+        assertThat(writeSnapshot(MODEL)).isEqualTo(4);
 
-        Snapshot snapshot = Snapshot.openSnapshot(directory);
-        var operations = new ArrayList<RowOperation>();
-        snapshot.readOperations("Reading", operations::add);
+        Snapshot snapshot = Snapshot.openSnapshot(new DirectoryStore(directory));
+        var ids = new ArrayList<Long>();
+        snapshot.readOperations(
+                "Reading",
+                1,
+                operation -> ids.addAll(operation.getWrittenRows().getKeys().getIdsList()),
+                _ -> {});
 
-        assertThat(operations)
-                .containsExactly(
-                        createOperation(0, 0), createOperation(1, 0), createOperation(0, 1), createOperation(1, 1));
+        assertThat(ids).containsExactly(MODEL.findId(0, 0), MODEL.findId(0, 1), MODEL.findId(1, 0), MODEL.findId(1, 1));
+        assertThat(snapshot.getOrigin())
+                .contains(SnapshotOrigin.newBuilder()
+                        .setClusterId("cluster")
+                        .addEventOffsets(7)
+                        .build());
         assertThat(snapshot.getRowCount()).isEqualTo(4);
         assertThat(snapshot.getDenseModel().getEventCount()).isEqualTo(9);
     }
 
     @Test
     void refusesEveryFlippedByteTruncatedFileAndMissingFile() throws IOException {
-        writeSnapshot(SnapshotTest::createPart);
+        writeSnapshot(MODEL);
 
         List<Path> files = MoreFiles.listFiles(directory);
-        assertThat(files).hasSize(SHARD_COUNT + 7);
+        assertThat(files).hasSize(SHARD_COUNT + 6);
         for (Path file : files) {
             byte[] original = Files.readAllBytes(file);
             for (int offset = 0; offset < original.length; offset++) {
@@ -72,23 +77,25 @@ class SnapshotTest {
 
     @Test
     void refusesAnInterruptedSnapshotAndReplacesItButNoCompleteOne() throws IOException {
-        assertThatThrownBy(() -> writeSnapshot(request -> {
-                    checkState(request.getShard() != 1 || request.getFirstSegment() == 0, "interrupted");
-                    return createPart(request);
-                }))
-                .hasRootCauseMessage("interrupted");
+        assertThatThrownBy(() -> writeSnapshot(new ReadOnlyModel(
+                        SHARD_COUNT,
+                        DeletionRecord.getDefaultInstance(),
+                        request ->
+                                checkState(request.getShard() != 1 || request.getFirstSegment() == 0, "interrupted"))))
+                .hasMessage("interrupted");
         assertRefused("incomplete");
 
-        writeSnapshot(SnapshotTest::createPart);
+        writeSnapshot(MODEL);
 
-        assertThatThrownBy(() -> writeSnapshot(SnapshotTest::createPart)).hasMessageContaining("is not empty");
-        assertThat(Snapshot.openSnapshot(directory).getRowCount()).isEqualTo(4);
+        assertThatThrownBy(() -> writeSnapshot(MODEL)).hasMessageContaining("is not empty");
+        assertThat(Snapshot.openSnapshot(new DirectoryStore(directory)).getRowCount())
+                .isEqualTo(4);
     }
 
     @Test
     void onlyItsOwnerCanReadASnapshot() throws IOException {
         Path output = directory.resolve("new");
-        SnapshotWriter.writeSnapshot(output, new ReadOnlyModel(SHARD_COUNT, SnapshotTest::createPart), false);
+        SnapshotWriter.writeSnapshot(new DirectoryStore(output), MODEL);
 
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(output)))
                 .isEqualTo("rwx------");
@@ -139,33 +146,13 @@ class SnapshotTest {
                 .hasMessage("objectives.*.max_value is {watch=300.0} in the snapshot, but {} in the cluster");
     }
 
-    private long writeSnapshot(Function<SnapshotPartRequest, SnapshotPart> readPart) throws IOException {
-        return SnapshotWriter.writeSnapshot(directory, new ReadOnlyModel(SHARD_COUNT, readPart), false);
+    private long writeSnapshot(ClusterModel model) throws IOException {
+        return SnapshotWriter.writeSnapshot(new DirectoryStore(directory), model);
     }
 
     private void assertRefused(String expectedText) {
-        assertThatThrownBy(() -> Snapshot.openSnapshot(directory))
+        assertThatThrownBy(() -> Snapshot.openSnapshot(new DirectoryStore(directory)))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining(expectedText);
-    }
-
-    private static SnapshotPart createPart(SnapshotPartRequest request) {
-        assertThat(request.getMinToken()).isEqualTo("token");
-        var part = SnapshotPart.newBuilder();
-        if (request.getShard() == SHARD_COUNT) {
-            part.getOperationBuilder().getDenseModelBuilder().setEventCount(9);
-            return part.setModelConfig("cluster.shards = " + SHARD_COUNT).build();
-        }
-        if (request.getFirstSegment() + 1 < PARTS_PER_SHARD) {
-            part.setNextRequest(request.toBuilder().setFirstSegment(request.getFirstSegment() + 1));
-        }
-        return part.setOperation(createOperation(request.getShard(), request.getFirstSegment()))
-                .build();
-    }
-
-    private static RowOperation createOperation(int shard, int segment) {
-        var rows = new RowValuesBuilder(1);
-        rows.addRow(shard, segment, new short[] {3}, 4, 5, 6);
-        return RowOperation.newBuilder().setWrittenRows(rows.takeRows()).build();
     }
 }

@@ -94,6 +94,11 @@ public final class ShardTable implements AutoCloseable {
         return new ShardTable(layout, memory, NO_VERSION, ALL_ROWS, tier);
     }
 
+    /** Creates a table without segments, whose caller keeps the dormant rows. Like a scorer's it needs no disk, but no segment reaches its limit. */
+    public static ShardTable createDetached(TableLayout layout, TableMemory memory) {
+        return createUnloaded(layout, memory, ALL_ROWS - 1);
+    }
+
     /** Converts the {@code active_row_limit} field of a message, in which 0 stands for all rows. */
     public static int decodeActiveRowLimit(int value) {
         return value <= 0 ? ALL_ROWS : value;

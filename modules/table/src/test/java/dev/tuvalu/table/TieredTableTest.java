@@ -474,18 +474,18 @@ class TieredTableTest {
 
     private List<RowOperation> readSnapshot() {
         List<RowOperation> parts = new ArrayList<>();
-        for (int segment = 0; segment < 4; segment++) {
-            var remainder = KeyRange.newBuilder()
-                    .setMaxHash(-1)
-                    .setSegmentCount(4)
-                    .setFirstSegment(segment)
-                    .setEndSegment(segment + 1);
-            do {
-                KeyRange range = RangeReader.selectPrefix(owner, remainder.build(), 200);
-                parts.add(awaitResult(RangeReader.readRange(owner, range, reference.clockMillis)));
-                remainder.setMinHash(range.getMaxHash() + 1);
-            } while (remainder.getMinHash() != 0);
-        }
+        new RangeReader(
+                        owner,
+                        segment -> awaitResult(owner.getDormantTier().scanRows(segment, 0, -1, rows -> rows)),
+                        reference.clockMillis)
+                .readRanges(
+                        KeyRange.newBuilder()
+                                .setMaxHash(-1)
+                                .setSegmentCount(4)
+                                .setEndSegment(4)
+                                .build(),
+                        200,
+                        parts::add);
         assertThat(parts).allMatch(part -> RowOperations.countWrittenRows(part) <= 200);
         assertThat(parts.stream().mapToLong(RowOperations::countWrittenRows).sum())
                 .isEqualTo(reference.owner.getRowCount());

@@ -84,6 +84,10 @@ public final class TrainerNode {
         return reader;
     }
 
+    public DeltaLogServer getLogServer() {
+        return logServer;
+    }
+
     public ShardStore getStore() {
         return store;
     }

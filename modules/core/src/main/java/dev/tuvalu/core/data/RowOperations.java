@@ -1,5 +1,6 @@
 package dev.tuvalu.core.data;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
@@ -94,6 +95,9 @@ public final class RowOperations {
             parts.add(part);
         }
         parts.add(RowOperation.newBuilder());
+        if (operation.hasSnapshotOrigin()) {
+            parts.getLast().setSnapshotOrigin(operation.getSnapshotOrigin());
+        }
         if (operation.hasDenseModel()) {
             parts.getLast().setDenseModel(operation.getDenseModel());
         }
@@ -103,6 +107,17 @@ public final class RowOperations {
                         ? part
                         : part.toBuilder().mergeFrom(header).build())
                 .toList();
+    }
+
+    public static boolean hasOnlyKeysOfShard(RowKeys keys, int shard, int shardCount) {
+        ByteString features = keys.getFeatures();
+        for (int index = 0; index < keys.getIdsCount(); index++) {
+            if (KeyBatch.selectShard(KeyBatch.hashKey(features.byteAt(index), keys.getIds(index)), shardCount)
+                    != shard) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public static int countWrittenRows(RowOperation operation) {

@@ -3,13 +3,19 @@ package dev.tuvalu.core.service;
 import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.CheckStopResponse;
 import dev.tuvalu.api.v1.ClusterHealth;
+import dev.tuvalu.api.v1.CreateCutRequest;
+import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SnapshotSteps;
+import dev.tuvalu.api.v1.SnapshotStepsRequest;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpgradeStatus;
@@ -38,6 +44,13 @@ public interface AdminService {
     CompletableFuture<ExportShardResponse> exportShard(ExportShardRequest request);
 
     CompletableFuture<SnapshotPart> readSnapshotPart(SnapshotPartRequest request);
+
+    CompletableFuture<SnapshotSteps> readSnapshotSteps(SnapshotStepsRequest request);
+
+    CompletableFuture<Cut> createCut(CreateCutRequest request);
+
+    /** Validates the request itself. */
+    CompletableFuture<RestoreRowsResponse> restoreRows(RestoreRowsRequest request);
 
     DrainResponse drainNode();
 

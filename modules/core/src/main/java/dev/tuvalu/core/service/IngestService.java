@@ -17,6 +17,11 @@ public interface IngestService {
 
     CompletableFuture<SourceList> listSources();
 
+    /** Returns the sources as the entries that {@code atToken} covers left them. A service without event logs has none. */
+    default CompletableFuture<SourceList> listSourcesAt(String atToken) {
+        return CompletableFuture.completedFuture(SourceList.getDefaultInstance());
+    }
+
     CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request);
 
     CompletableFuture<TokenResponse> createBarrier();

@@ -6,7 +6,6 @@ import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.FingerprintLossAcceptance;
-import dev.tuvalu.core.proto.HoldUpdate;
 import dev.tuvalu.core.proto.SourceUpdate;
 import dev.tuvalu.core.proto.StoredBatch;
 import java.util.ArrayList;
@@ -30,32 +29,26 @@ public final class ControlRecords {
                 : batch.getOperation().getAfterOffsetsList();
     }
 
-    /** Returns at least one record, without a fingerprint. The public API addresses holds and the loss of fingerprints by reserved source names. */
+    /** Returns at least one record, without a fingerprint. The public API addresses the loss of fingerprints by a reserved source name. */
     public static List<StoredBatch> splitUpdate(UpdateSourcesRequest request) {
         var sources = SourceUpdate.newBuilder();
-        var holds = HoldUpdate.newBuilder();
+
         var records = new ArrayList<StoredBatch>();
         for (Source source : request.getSourcesList()) {
-            if (SourceNames.isHold(source.getName())) {
-                holds.addAcquiredNames(source.getName());
-            } else if (!source.getName().equals(SourceNames.LOST_FINGERPRINTS_MARKER)) {
+            if (!SourceNames.isLegacyHold(source.getName())
+                    && !source.getName().equals(SourceNames.LOST_FINGERPRINTS_MARKER)) {
                 // A snapshot can list that marker, but only a repair loses fingerprints.
                 sources.addSources(source);
             }
         }
         for (String name : ImmutableSet.copyOf(request.getRemovedNamesList())) {
-            if (SourceNames.isHold(name)) {
-                holds.addReleasedNames(name);
-            } else if (name.equals(SourceNames.LOST_FINGERPRINTS_MARKER)) {
+            if (name.equals(SourceNames.LOST_FINGERPRINTS_MARKER)) {
                 records.add(StoredBatch.newBuilder()
                         .setFingerprintLossAcceptance(FingerprintLossAcceptance.getDefaultInstance())
                         .build());
-            } else {
+            } else if (!SourceNames.isLegacyHold(name)) {
                 sources.addRemovedNames(name);
             }
-        }
-        if (holds.getAcquiredNamesCount() + holds.getReleasedNamesCount() > 0) {
-            records.add(StoredBatch.newBuilder().setHoldUpdate(holds).build());
         }
         if (records.isEmpty() || sources.getSourcesCount() + sources.getRemovedNamesCount() > 0) {
             records.add(StoredBatch.newBuilder().setSourceUpdate(sources).build());

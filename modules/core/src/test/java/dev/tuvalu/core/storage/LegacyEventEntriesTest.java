@@ -7,7 +7,6 @@ import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.DeletionAnnouncement;
 import dev.tuvalu.core.proto.DeletionWithdrawal;
 import dev.tuvalu.core.proto.FingerprintLossAcceptance;
-import dev.tuvalu.core.proto.HoldUpdate;
 import dev.tuvalu.core.proto.LegacyBatch;
 import dev.tuvalu.core.proto.LegacyEventEntry;
 import dev.tuvalu.core.proto.LoggedOperation;
@@ -51,7 +50,7 @@ class LegacyEventEntriesTest {
     }
 
     @Test
-    void reservedNamesOfAnUpdateBecomeRecordsOfTheirOwn() {
+    void updateLosesItsHoldsAndAcceptsLostFingerprintsInARecordOfItsOwn() {
         var update =
                 UpdateSourcesRequest.newBuilder().addAllRemovedNames(List.of("a", "#hold/1", "#fingerprints-lost"));
         update.addSourcesBuilder().setName("#hold/2");
@@ -60,11 +59,6 @@ class LegacyEventEntriesTest {
                 .containsExactlyInAnyOrder(
                         StoredBatch.newBuilder()
                                 .setSourceUpdate(SourceUpdate.newBuilder().addRemovedNames("a"))
-                                .build(),
-                        StoredBatch.newBuilder()
-                                .setHoldUpdate(HoldUpdate.newBuilder()
-                                        .addReleasedNames("#hold/1")
-                                        .addAcquiredNames("#hold/2"))
                                 .build(),
                         StoredBatch.newBuilder()
                                 .setFingerprintLossAcceptance(FingerprintLossAcceptance.getDefaultInstance())

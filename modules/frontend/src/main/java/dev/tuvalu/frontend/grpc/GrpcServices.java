@@ -73,6 +73,10 @@ public final class GrpcServices {
                         .addMethod(bindMethod(AdminGrpc.getGetDigestMethod(), operations.digest))
                         .addMethod(bindMethod(AdminGrpc.getExportShardMethod(), operations.export))
                         .addMethod(bindMethod(AdminGrpc.getReadSnapshotPartMethod(), operations.snapshot))
+                        .addMethod(bindMethod(AdminGrpc.getReadSnapshotStepsMethod(), operations.snapshotSteps))
+                        .addMethod(bindMethod(AdminGrpc.getCreateCutMethod(), operations.cut))
+                        .addMethod(bindMethod(
+                                AdminGrpc.getRestoreRowsMethod(), operations.restoredRows, Limits.MAX_REQUEST_BYTES))
                         .addMethod(bindMethod(AdminGrpc.getListDeletionsMethod(), operations.deletions))
                         .addMethod(bindMethod(AdminGrpc.getDrainMethod(), operations.drain))
                         .addMethod(bindMethod(AdminGrpc.getGetHealthMethod(), operations.health))

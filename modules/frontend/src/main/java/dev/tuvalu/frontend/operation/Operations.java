@@ -12,6 +12,8 @@ import dev.tuvalu.api.v1.BarrierRequest;
 import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.CheckStopResponse;
 import dev.tuvalu.api.v1.ClusterHealth;
+import dev.tuvalu.api.v1.CreateCutRequest;
+import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.DeletionRecord;
 import dev.tuvalu.api.v1.DigestRequest;
@@ -26,6 +28,8 @@ import dev.tuvalu.api.v1.ListDeletionsRequest;
 import dev.tuvalu.api.v1.ListSourcesRequest;
 import dev.tuvalu.api.v1.RemoveNodeRequest;
 import dev.tuvalu.api.v1.RemoveNodeResponse;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreBatchRequest;
@@ -36,6 +40,8 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SnapshotSteps;
+import dev.tuvalu.api.v1.SnapshotStepsRequest;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.StatusRequest;
 import dev.tuvalu.api.v1.StatusResponse;
@@ -75,6 +81,9 @@ public final class Operations {
     public final Operation<DigestRequest, DigestResponse> digest;
     public final Operation<ExportShardRequest, ExportShardResponse> export;
     public final Operation<SnapshotPartRequest, SnapshotPart> snapshot;
+    public final Operation<SnapshotStepsRequest, SnapshotSteps> snapshotSteps;
+    public final Operation<CreateCutRequest, Cut> cut;
+    public final Operation<RestoreRowsRequest, RestoreRowsResponse> restoredRows;
     public final Operation<ListDeletionsRequest, DeletionRecord> deletions;
     public final Operation<DrainRequest, DrainResponse> drain;
     public final Operation<HealthRequest, ClusterHealth> health;
@@ -149,7 +158,9 @@ public final class Operations {
                     requireService(services.ingest(), "Source requests", "an ingest node");
                     return ADMIN_RESPONSE_BYTES;
                 },
-                (_, _) -> requireNonNull(services.ingest()).listSources());
+                (request, _) -> request.getAtToken().isEmpty()
+                        ? requireNonNull(services.ingest()).listSources()
+                        : requireNonNull(services.ingest()).listSourcesAt(request.getAtToken()));
         sourceUpdate = createDataOperation(
                 "source_update",
                 TokenScope.ADMIN,
@@ -194,6 +205,20 @@ public final class Operations {
                     return Limits.MAX_OPERATION_BYTES;
                 },
                 (request, _) -> admin.readSnapshotPart(request));
+        snapshotSteps = createDataOperation(
+                "snapshot_steps",
+                TokenScope.ADMIN,
+                (request, _) -> {
+                    validator.validateSnapshotSteps(request);
+                    return request.getMaxBytes();
+                },
+                (request, _) -> admin.readSnapshotSteps(request));
+        cut = createAdminOperation("cut", TokenScope.ADMIN, admin::createCut);
+        restoredRows = createDataOperation(
+                "restore_rows",
+                TokenScope.ADMIN,
+                (request, _) -> RequestMemory.estimateOperation(request),
+                (request, _) -> admin.restoreRows(request));
         deletions = createDataOperation(
                 "deletions",
                 TokenScope.WRITE,

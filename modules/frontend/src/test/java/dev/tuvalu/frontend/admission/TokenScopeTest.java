@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.CreateCutRequest;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.ExportShardRequest;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SnapshotStepsRequest;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.frontend.ServerFixture;
@@ -54,6 +57,9 @@ class TokenScopeTest {
             List<CompletableFuture<?>> calls = List.of(
                     fixture.grpc.exportShard(ExportShardRequest.getDefaultInstance()),
                     fixture.grpc.readSnapshotPart(SnapshotPartRequest.getDefaultInstance()),
+                    fixture.grpc.readSnapshotSteps(SnapshotStepsRequest.getDefaultInstance()),
+                    fixture.grpc.createCut(CreateCutRequest.getDefaultInstance()),
+                    fixture.grpc.restoreRows(RestoreRowsRequest.getDefaultInstance()),
                     fixture.grpc.updateSources(UpdateSourcesRequest.getDefaultInstance()),
                     fixture.grpc.sendOperation(SendOperationRequest.getDefaultInstance()),
                     fixture.grpc.deleteRows(DeleteRowsRequest.getDefaultInstance()));

@@ -21,7 +21,7 @@ public final class FingerprintCheckpointCodec {
         var header = PartitionHeader.newBuilder().setFormatVersion(FORMAT_VERSION);
         state.fingerprints().writeHeader(header);
         state.sources().writeHeader(header);
-        state.holds().writeHeader(header);
+
         state.deletions().writeHeader(header);
         state.backlog().writeHeader(header);
         return header.build();

@@ -16,9 +16,8 @@ final class LegacyPartitionHeaders {
             header.setLastRoutingHashSecond(FingerprintIndex.convertToSecond(legacy.getClockMillis()));
         }
         for (PartitionHeader.SourceOffset source : legacy.getSourceOffsetsList()) {
-            if (SourceNames.isHold(source.getName())) {
-                header.addHoldNames(source.getName());
-            } else if (!source.getName().equals(SourceNames.LOST_FINGERPRINTS_MARKER)) {
+            if (!SourceNames.isLegacyHold(source.getName())
+                    && !source.getName().equals(SourceNames.LOST_FINGERPRINTS_MARKER)) {
                 header.addSourceOffsets(source.toBuilder()
                         .clearLegacyRejectedOffsets()
                         .clearLegacyRejectedChecksums()

@@ -7,9 +7,11 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DeletionRecord;
 import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowValues;
+import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.dense.DenseModels;
@@ -19,9 +21,49 @@ public final class OperationValidator {
     /** Keeps a later event count or a difference of clock values from overflowing. */
     private static final long MAX_COUNTER_VALUE = 1L << 56;
 
+    /** Every later step of the dense shard repeats the origin. */
+    private static final int MAX_ORIGIN_BYTES = 4096;
+
     private OperationValidator() {}
 
+    /** Validates an operation for an event log. */
     public static void validateOperation(Schema schema, Config config, RowOperation operation) {
+        validateMaximum("restore_sequence", operation.getRestoreSequence(), 0);
+        validateSparseParts(schema, operation);
+        if (operation.hasDenseModel()) {
+            validateDenseModel(schema, ModelSettings.fromConfig(config), operation.getDenseModel());
+        }
+    }
+
+    /** Validates an operation that goes directly to a shard's owner. */
+    public static void validateRestoredRows(Schema schema, RestoreRowsRequest request) {
+        if (Integer.compareUnsigned(request.getShard(), schema.shardCount()) >= 0) {
+            throw ErrorMessages.createInvalidArgument(
+                    "shard",
+                    "is %s; expected 0 to %d"
+                            .formatted(Integer.toUnsignedString(request.getShard()), schema.shardCount() - 1));
+        }
+        RowOperation operation = request.getOperation();
+        RowOperation remainder = operation.toBuilder()
+                .clearReplacedRange()
+                .clearWrittenRows()
+                .clearAllowEviction()
+                .clearRestoreId()
+                .clearRestoreSequence()
+                .build();
+        if (operation.getRestoreId() == 0 || operation.getRestoreSequence() == 0 || remainder.getSerializedSize() > 0) {
+            throw ErrorMessages.createInvalidArgument(
+                    "operation",
+                    "must have restore_id and restore_sequence, and may otherwise have only replaced_range, written_rows and allow_eviction");
+        }
+        validateSparseParts(schema, operation);
+        if (!RowOperations.hasOnlyKeysOfShard(
+                operation.getWrittenRows().getKeys(), request.getShard(), schema.shardCount())) {
+            throw createError("written_rows.keys", "has a key of another shard than " + request.getShard());
+        }
+    }
+
+    private static void validateSparseParts(Schema schema, RowOperation operation) {
         int rowBytes = operation.toBuilder().clearDenseModel().build().getSerializedSize();
         if (rowBytes > Limits.MAX_OPERATION_BYTES) {
             throw ErrorMessages.createTooLarge(
@@ -38,9 +80,6 @@ public final class OperationValidator {
         validateKeys("deleted_keys", schema, operation.getDeletedKeys());
         validateKeys("announced_keys", schema, operation.getAnnouncedKeys());
         validateRows(schema, operation.getWrittenRows());
-        if (operation.hasDenseModel()) {
-            validateDenseModel(schema, ModelSettings.fromConfig(config), operation.getDenseModel());
-        }
     }
 
     private static void validateRestore(RowOperation operation) {
@@ -58,6 +97,10 @@ public final class OperationValidator {
                     "is 0; expected an ID with replaced_range or dense_model. Use the restore command of the cluster's"
                             + " release, which leaves out deleted rows");
         }
+        validateMaximum(
+                "snapshot_origin",
+                operation.getSnapshotOrigin().getSerializedSize(),
+                operation.getRestorePhase() == RowOperation.RestorePhase.RESTORE_PHASE_FINISH ? MAX_ORIGIN_BYTES : 0);
         DeletionRecord record = operation.getCarriedDeletions();
         validateSize("carried_deletions.timestamps", record.getTimestampsCount(), record.getDigestsCount());
         validateMaximum("carried_deletions.latest_timestamp", record.getLatestTimestamp(), MAX_COUNTER_VALUE);

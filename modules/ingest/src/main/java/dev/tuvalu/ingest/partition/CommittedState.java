@@ -14,7 +14,6 @@ import dev.tuvalu.ingest.proto.EntrySummary;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.ingest.proto.ReadStateRequest;
 import dev.tuvalu.ingest.proto.ReadStateResponse;
-import dev.tuvalu.ingest.source.CommittedHolds;
 import dev.tuvalu.ingest.source.SourceOffsets;
 import dev.tuvalu.log.EntryWindow;
 import dev.tuvalu.log.Log;
@@ -30,7 +29,7 @@ import java.util.List;
 public record CommittedState(
         FingerprintIndex fingerprints,
         SourceOffsets sources,
-        CommittedHolds holds,
+
         PendingDeletions deletions,
         Backlog backlog,
         EntryWindow<ByteString> window,
@@ -54,7 +53,6 @@ public record CommittedState(
         return new CommittedState(
                 new FingerprintIndex(context.loop(), context.deadlines()::getFingerprintRetention, header),
                 new SourceOffsets(header),
-                new CommittedHolds(header),
                 new PendingDeletions(header),
                 backlog,
                 window,
@@ -92,7 +90,7 @@ public record CommittedState(
         fingerprints.addBatches(
                 batches.stream().filter(batch -> !batch.hasSource()).toList());
         sources.addBatches(batches);
-        holds.addBatches(batches);
+
         deletions.addBatches(batches);
         backlog.addEntry(summary.getSizeBytes());
     }

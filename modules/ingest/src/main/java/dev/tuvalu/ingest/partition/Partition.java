@@ -166,6 +166,14 @@ public final class Partition {
                         : list.toBuilder().clearExhaustive().build()));
     }
 
+    /** The head follows every entry that a shard has trained. */
+    public CompletableFuture<SourceList> listSourcesAt(long offset) {
+        return callLeader(currentLeader -> new LoopFutures(loop)
+                .mapValue(
+                        currentLeader.readHead(true),
+                        _ -> currentLeader.getSourceHistory().listSourcesAt(offset)));
+    }
+
     /** Accepts a worker's stream, also while recovering. Thread-safe. */
     public StreamListener<EventRequest> acceptWorker(EventRequest first, MessageStream<EventMessage> stream) {
         var subscriber = new EventServer.Subscriber(stream, first.getFromOffset());

@@ -19,10 +19,6 @@ record PartitionBudgets(PartitionContext context, CommittedState state, Uncommit
     /** Returns the error for a batch that exceeds a limit. Otherwise its new sources count from now on, so it must be appended. */
     @Nullable
     TuvaluException admitBatch(StoredBatch batch) {
-        // A hold must be renewed and released whenever a source can advance.
-        if (batch.hasHoldUpdate()) {
-            return null;
-        }
         if (batch.hasAnnouncement() && state.deletions().isFull()) {
             return new TuvaluException(
                     ErrorCode.OVERLOADED,

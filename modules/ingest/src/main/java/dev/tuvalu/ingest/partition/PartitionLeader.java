@@ -15,7 +15,7 @@ import dev.tuvalu.ingest.deduplication.FingerprintCheckpointer;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import dev.tuvalu.ingest.source.SourceFences;
-import dev.tuvalu.ingest.source.SourceHolds;
+import dev.tuvalu.ingest.source.SourceHistory;
 import dev.tuvalu.log.LogWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A batch is appended only if it passes the {@link DuplicateDetector}, its {@link RequestDeadlines deadline}, the {@link
- *       SourceFences}, the {@link SourceHolds} and the {@link PartitionBudgets}, in that order.
+ *       SourceFences} and the {@link PartitionBudgets}, in that order.
  *   <li>A source's offset is compared only while no pending batch changes it.
  *   <li>A batch and its duplicates are acknowledged only after its commit.
  *   <li>A head, the absence of a batch, or the offsets in a refusal, are returned only after the commit of an append that began after the request.
@@ -65,7 +65,7 @@ public final class PartitionLeader {
     private final DuplicateDetector duplicates;
     private final PartitionBudgets budgets;
     private final SourceFences fences;
-    private final SourceHolds holds;
+    private final SourceHistory sourceHistory;
     private final FingerprintCheckpointer checkpointer;
     private final DeletionCompleter deletionCompleter;
     private final EventServer eventServer;
@@ -98,7 +98,8 @@ public final class PartitionLeader {
         this.writer = recovered.writer();
         this.state = recovered.state();
         this.fences = new SourceFences(state.getEndOffset(), context.schema());
-        this.holds = new SourceHolds(context.partition(), state.holds(), scope.getNanos());
+        this.sourceHistory = new SourceHistory(
+                state.sources(), state.getEndOffset(), context.settings().maxPartitionBacklogBytes(), scope.getNanos());
         this.duplicates = new DuplicateDetector(state, uncommitted);
         this.budgets = new PartitionBudgets(context, state, uncommitted);
         this.checkpointer = new FingerprintCheckpointer(context, scope, state, recovered.checkpointOffset());
@@ -114,6 +115,10 @@ public final class PartitionLeader {
 
     CommittedState getState() {
         return state;
+    }
+
+    SourceHistory getSourceHistory() {
+        return sourceHistory;
     }
 
     /** Returns an exclusive offset that covers the batch, or its original, once that is committed. */
@@ -141,10 +146,7 @@ public final class PartitionLeader {
         if (mismatch != null) {
             return confirmLeadership(CompletableFuture.failedFuture(mismatch));
         }
-        TuvaluException refusal = holds.checkBatch(batch);
-        if (refusal == null) {
-            refusal = budgets.admitBatch(batch);
-        }
+        TuvaluException refusal = budgets.admitBatch(batch);
         return refusal == null ? queueBatch(request) : CompletableFuture.failedFuture(refusal);
     }
 
@@ -204,9 +206,6 @@ public final class PartitionLeader {
         StoredBatch batch = state.deletions().applyAnnouncement(request.getBatch());
         long nowNanos = scope.getNanos();
         CompletableFuture<AppendBatchResponse> response = uncommitted.addBatch(batch, nowNanos);
-        if (batch.hasHoldUpdate()) {
-            holds.applyUpdate(batch.getHoldUpdate(), nowNanos);
-        }
         if (request.hasFence()) {
             fences.addFence(request.getFence(), response.thenApply(AppendBatchResponse::getOffset), nowNanos);
         }
@@ -217,10 +216,7 @@ public final class PartitionLeader {
     }
 
     private void sendHeartbeats() {
-        // If a release fails, the next leader repeats it.
-        holds.releaseExpiredHolds(scope.getNanos(), state.getEndOffset()).forEach(release -> {
-            var _ = appendBatch(release);
-        });
+        sourceHistory.dropTrainedChanges(state.backlog().getTrainedOffset(), scope.getNanos());
         fences.dropOldFences(scope.getNanos());
         Duration interval = context.heartbeatInterval().get();
         long nowNanos = scope.getNanos();
@@ -312,6 +308,7 @@ public final class PartitionLeader {
                 state.getEndOffset());
         appendsInFlight--;
         flushQueue();
+        sourceHistory.recordEntry(batches);
         state.applyEntry(entry, batches);
         eventServer.recordCommit();
         long nowNanos = scope.getNanos();

@@ -160,11 +160,16 @@ public final class SourceOffsets {
         });
     }
 
+    Map<Fingerprint, Source> copySources() {
+        return new LinkedHashMap<>(sources);
+    }
+
     private int countSources() {
         return sources.size() + uncommittedSources.size();
     }
 
-    private Source getSource(Fingerprint source) {
+    /** Returns the default instance for an unknown source. */
+    Source getSource(Fingerprint source) {
         return sources.getOrDefault(source, Source.getDefaultInstance());
     }
 

@@ -30,7 +30,7 @@ public final class SourceRequests {
                 .build();
     }
 
-    /** Returns the partition's control records. The partition of a placeholder is unknown, so every partition stores it. Each also stores every hold and marker of lost offsets, and applies every removal. */
+    /** Returns the partition's control records. The partition of a placeholder is unknown, so every partition stores it. Each also stores every marker of lost offsets, and applies every removal. */
     public static List<AppendBatchRequest> encodeUpdate(
             UpdateSourcesRequest request, int partition, int partitionCount) {
         var update = UpdateSourcesRequest.newBuilder()
@@ -65,7 +65,6 @@ public final class SourceRequests {
     private static List<Source> selectSources(List<Source> sources, int partition, int partitionCount) {
         return sources.stream()
                 .filter(source -> SourceNames.isPlaceholder(source.getName())
-                        || SourceNames.isHold(source.getName())
                         || SourceNames.isLostOffsetsMarker(source.getName())
                         || RoutingHash.computeForSource(source.getName()).selectPartition(partitionCount) == partition)
                 .toList();

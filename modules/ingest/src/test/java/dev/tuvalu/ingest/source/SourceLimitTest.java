@@ -4,7 +4,6 @@ import static dev.tuvalu.ingest.source.SourceOffsets.MAX_SOURCE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.ingest.IngestCluster;
@@ -28,25 +27,6 @@ final class SourceLimitTest {
         cluster.awaitToken(updateSources(0, 1));
         cluster.awaitToken(updateSources(MAX_SOURCE_COUNT, MAX_SOURCE_COUNT + 1, "source-0"));
         assertThat(cluster.awaitValue(ingest.listSources()).getSourcesCount()).isEqualTo(MAX_SOURCE_COUNT);
-    }
-
-    @Test
-    void holdDoesNotCountTowardTheLimit() {
-        cluster.awaitToken(updateSources(1, MAX_SOURCE_COUNT));
-        cluster.awaitToken(holdSources(1));
-        cluster.awaitToken(updateSources(0, 1));
-
-        cluster.awaitToken(holdSources(SourceHolds.MAX_HOLD_COUNT));
-        assertThat(cluster.awaitFailure(holdSources(SourceHolds.MAX_HOLD_COUNT + 1))
-                        .getCode())
-                .isEqualTo(ErrorCode.TOO_LARGE);
-    }
-
-    private CompletableFuture<TokenResponse> holdSources(int holdCount) {
-        var request = UpdateSourcesRequest.newBuilder().setBatchId("hold");
-        IntStream.range(0, holdCount)
-                .forEach(index -> request.addSourcesBuilder().setName(SourceNames.formatHold("id-" + index)));
-        return ingest.updateSources(request.build());
     }
 
     private CompletableFuture<TokenResponse> updateSources(int firstIndex, int endIndex, String... removedNames) {

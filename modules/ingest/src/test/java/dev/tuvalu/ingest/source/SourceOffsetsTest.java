@@ -199,7 +199,7 @@ final class SourceOffsetsTest {
         legacy.addSourceOffsetsBuilder().setName(SourceNames.LOST_FINGERPRINTS_MARKER);
 
         assertThat(FingerprintCheckpointCodec.decodeHeader(legacy.build().toByteString()))
-                .isEqualTo(legacy.clearSourceOffsets().addHoldNames("#hold/1").build());
+                .isEqualTo(legacy.clearSourceOffsets().build());
     }
 
     @Test

@@ -11,8 +11,6 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
-import dev.tuvalu.api.v1.SnapshotPart;
-import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.api.v1.TokenResponse;
@@ -109,10 +107,6 @@ public final class GrpcConnection implements ClusterConnection, AutoCloseable {
         return client.updateSources(request);
     }
 
-    public CompletableFuture<SnapshotPart> readSnapshotPart(Topology.Node node, SnapshotPartRequest request) {
-        return getNodeClient(node).readSnapshotPart(request);
-    }
-
     public CompletableFuture<ExportShardResponse> exportShard(Topology.Node node, ExportShardRequest request) {
         return getNodeClient(node).exportShard(request);
     }
@@ -149,7 +143,7 @@ public final class GrpcConnection implements ClusterConnection, AutoCloseable {
         }
     }
 
-    private NodeClient getNodeClient(Topology.Node node) {
+    public NodeClient getNodeClient(Topology.Node node) {
         return nodeClientsByUrl.computeIfAbsent(node.getUrl(), url -> NodeClient.connect(url, settings));
     }
 }

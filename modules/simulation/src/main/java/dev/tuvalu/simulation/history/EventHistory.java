@@ -75,7 +75,7 @@ public final class EventHistory {
             events.addAll(stored);
             // One fingerprint is stored for all batches of a source, each in another entry, and for an update in all
             // partitions.
-            long copyIndex = stored.hasSourceUpdate() || stored.hasHoldUpdate() || stored.hasFingerprintLossAcceptance()
+            long copyIndex = stored.hasSourceUpdate() || stored.hasFingerprintLossAcceptance()
                     ? partition
                     : stored.getSource().getName().isEmpty() ? 0 : entries.size();
             var fingerprint = new Fingerprint(stored.getFingerprintHigh(), stored.getFingerprintLow() + copyIndex);

@@ -3,10 +3,14 @@ package dev.tuvalu.simulation.history;
 import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.SnapshotPart;
+import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.storage.StoredMessages;
 import dev.tuvalu.shard.ShardFormat;
+import dev.tuvalu.shard.ShardReplay;
 import dev.tuvalu.shard.proto.DenseTrainingState;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.ShardTable;
@@ -21,6 +25,7 @@ import java.util.function.LongSupplier;
 public final class History {
     private final Config config;
     private final Schema schema;
+    private final TableLayout layout;
     private final LongSupplier clockNanos;
     private final EventHistory events;
     private final PairCoverage coverage;
@@ -38,7 +43,7 @@ public final class History {
         this.clockNanos = clockNanos;
         this.events = new EventHistory(schema);
         this.coverage = new PairCoverage(clockNanos);
-        TableLayout layout = TableSettings.fromConfig(config).createLayout(schema, true);
+        this.layout = TableSettings.fromConfig(config).createLayout(schema, true);
         var memory = new TableMemory();
         for (int shard = 0; shard <= schema.getDenseShard(); shard++) {
             RowHistory rows = shard == schema.getDenseShard()
@@ -101,6 +106,21 @@ public final class History {
     /** Returns whether the latest step of every shard covers {@code token}. */
     public boolean isTrained(Token token) {
         return shards.stream().allMatch(shard -> shard.isTokenCovered(token, shard.getHead()));
+    }
+
+    /** Converts a part whose segments have all their dormant rows, at the part's own version. */
+    public List<RowOperation> convertPart(SnapshotPartRequest request, SnapshotPart part) {
+        if (part.hasDenseModel()) {
+            return List.of(RowOperation.newBuilder()
+                    .setDenseModel(part.getDenseModel())
+                    .build());
+        }
+        var operations = new ArrayList<RowOperation>();
+        try (var replay = new ShardReplay(layout, request.getShard(), schema.shardCount(), request.getFirstSegment())) {
+            replay.addPart(part);
+            replay.readOperations(part.getVersion(), part.getClockMillis(), operations::add);
+        }
+        return operations;
     }
 
     /** Returns a row at a version of its shard. */

@@ -5,9 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
+import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.KeyRange;
+import dev.tuvalu.api.v1.OperationState;
+import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.proto.Step;
 import java.util.ArrayList;
@@ -15,8 +20,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every step that one delta log has committed, truncated ones included. */
@@ -31,14 +38,16 @@ public final class ShardHistory {
     /** Null for the dense shard. */
     private final @Nullable RowHistory rows;
 
-    private List<LogPosition> lastWatermarks;
+    private final List<List<LogPosition>> positionsByVersion = new ArrayList<>();
+    private final Map<Fingerprint, CommittedBatch> unloggedOperations = new HashMap<>();
+    private OperationState lastState = OperationState.getDefaultInstance();
 
     ShardHistory(int shard, Schema schema, @Nullable RowHistory rows) {
         int partitionCount = schema.partitionCount();
         this.operations = new OperationHistory(schema);
         this.shard = shard;
         this.rows = rows;
-        lastWatermarks = LogPosition.readWatermarks(Step.getDefaultInstance(), partitionCount);
+        positionsByVersion.add(LogPosition.readWatermarks(Step.getDefaultInstance(), partitionCount));
         watermarksByVersion.add(new long[partitionCount]);
     }
 
@@ -58,6 +67,24 @@ public final class ShardHistory {
     public boolean isTokenCoveredOrDeferred(Token token, long version) {
         return token.isCoveredBy(
                 deferredOffsetsByVersion.getOrDefault(version, watermarksByVersion.get((int) version)));
+    }
+
+    public List<LogPosition> getWatermarks(long version) {
+        return positionsByVersion.get((int) version);
+    }
+
+    /** Records an operation that is sent to the shard's owner, and returns it unless it is a repetition. */
+    public Optional<CommittedBatch> addUnloggedOperation(Schema schema, RowOperation operation) {
+        var batch = new CommittedBatch(
+                identifyOperation(operation.getRestoreId(), operation.getRestoreSequence()),
+                -1,
+                0,
+                StoredBatch.getDefaultInstance(),
+                new EventBatch(schema),
+                operation);
+        return unloggedOperations.putIfAbsent(batch.fingerprint(), batch) == null
+                ? Optional.of(batch)
+                : Optional.empty();
     }
 
     /** Returns the present rows of a sparse shard in {@code range}. */
@@ -87,11 +114,14 @@ public final class ShardHistory {
                 step.getVersion(),
                 getHead());
         List<LogPosition> watermarks = LogPosition.readWatermarks(step, step.getWatermarksCount());
-        List<CommittedBatch> batches = events.listBatches(lastWatermarks, watermarks).stream()
+        List<CommittedBatch> batches = Stream.concat(
+                        events.listBatches(positionsByVersion.getLast(), watermarks).stream(),
+                        findUnloggedOperation(step).stream())
                 .map(operations::addBatch)
                 .toList();
-        lastWatermarks = watermarks;
-        checkDeferredOffsets(step, events);
+        positionsByVersion.add(watermarks);
+        checkDeferredOffsets(step, watermarks, events);
+        lastState = step.getOperationState();
         watermarksByVersion.add(Longs.toArray(step.getWatermarksList()));
         verify(
                 step.getOperationState().hasIncompleteRestore() == operations.hasIncompleteRestore(),
@@ -112,7 +142,7 @@ public final class ShardHistory {
                 step.getClockMillis());
     }
 
-    private void checkDeferredOffsets(Step step, EventHistory events) {
+    private void checkDeferredOffsets(Step step, List<LogPosition> lastWatermarks, EventHistory events) {
         long[] offsets = LogPosition.readTokenOffsets(step);
         long[] previousOffsets = deferredOffsetsByVersion.get(step.getVersion() - 1);
         verify(
@@ -134,5 +164,26 @@ public final class ShardHistory {
                     step.getVersion());
             deferredOffsetsByVersion.put(step.getVersion(), offsets);
         }
+    }
+
+    /** Returns the operation whose sequence number {@code step} has added. */
+    private Optional<CommittedBatch> findUnloggedOperation(Step step) {
+        OperationState state = step.getOperationState();
+        long lastSequence = state.getRestoreId() == lastState.getRestoreId() ? lastState.getRestoreSequence() : 0;
+        if (state.getRestoreSequence() == 0 || state.getRestoreSequence() == lastSequence) {
+            return Optional.empty();
+        }
+        verify(
+                state.getRestoreSequence() == lastSequence + 1,
+                "restore_sequence went from %s to %s: shard=%s",
+                lastSequence,
+                state.getRestoreSequence(),
+                shard);
+        return Optional.of(requireNonNull(
+                unloggedOperations.get(identifyOperation(state.getRestoreId(), state.getRestoreSequence()))));
+    }
+
+    private Fingerprint identifyOperation(long restoreId, long sequence) {
+        return new Fingerprint(restoreId, sequence << Short.SIZE | shard);
     }
 }

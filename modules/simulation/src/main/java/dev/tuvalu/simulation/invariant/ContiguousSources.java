@@ -2,8 +2,12 @@ package dev.tuvalu.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Sets;
 import dev.tuvalu.api.RoutingHash;
+import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.simulation.history.CommittedBatch;
@@ -12,10 +16,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * A source's batch is logged only at the offset that its previous batch or update left. A response has a committed offset that
- * reflects every change acknowledged before the call.
+ * reflects every change acknowledged before the call, or exactly those of a cut.
  */
 final class ContiguousSources implements Invariant {
     private record OffsetChange(long logEndOffset, long offset) {}
@@ -66,6 +71,26 @@ final class ContiguousSources implements Invariant {
                 name,
                 offset,
                 expectedOffsets);
+    }
+
+    @Override
+    public void checkSourcesAt(Token token, SourceList sources) {
+        Map<String, Long> offsets =
+                sources.getSourcesList().stream().collect(Collectors.toMap(Source::getName, Source::getOffset));
+        for (String name : List.copyOf(Sets.union(changesByName.keySet(), offsets.keySet()))) {
+            long expectedOffset = getChanges(name).reversed().stream()
+                    .filter(change -> change.logEndOffset() <= token.getOffset(selectPartition(name)))
+                    .findFirst()
+                    .orElseThrow()
+                    .offset();
+            verify(
+                    offsets.getOrDefault(name, 0L) == expectedOffset,
+                    "source=%s has offset=%s at %s; expected %s",
+                    name,
+                    offsets.get(name),
+                    token,
+                    expectedOffset);
+        }
     }
 
     private int selectPartition(String name) {

@@ -2,6 +2,7 @@ package dev.tuvalu.simulation.invariant;
 
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -9,6 +10,7 @@ import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.simulation.history.CommittedBatch;
 import dev.tuvalu.simulation.history.CommittedStep;
 import dev.tuvalu.simulation.history.History;
@@ -27,6 +29,7 @@ public interface Invariant {
                 new ContiguousSources(history),
                 new OperationOrder(history),
                 new SnapshotReflectsToken(history),
+                new AlignedCut(history),
                 new DurableDeletionRecord(history),
                 new NoEarlyExpiry(history),
                 new MonotonicShardVersion(history),
@@ -47,6 +50,13 @@ public interface Invariant {
     default void checkOperationAcknowledgement(Fingerprint fingerprint, Token token, boolean isDeletion) {}
 
     default void checkSnapshotPart(SnapshotPartRequest request, SnapshotPart part) {}
+
+    /** Receives the first attempt to send an operation directly to the owner of {@code shard}. */
+    default void checkUnloggedOperation(int shard, CommittedBatch batch) {}
+
+    default void checkCut(Token minToken, Cut cut) {}
+
+    default void checkSourcesAt(Token token, SourceList sources) {}
 
     default void checkSourceOffset(long requestNanos, String name, long offset) {}
 

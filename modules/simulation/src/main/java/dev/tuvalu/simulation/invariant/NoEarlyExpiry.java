@@ -80,6 +80,12 @@ final class NoEarlyExpiry implements Invariant {
     }
 
     @Override
+    public void checkUnloggedOperation(int shard, CommittedBatch batch) {
+        loggedNanosByOperation.put(batch.fingerprint(), history.getNanos());
+        pendingOperationsByShard.put(shard, batch);
+    }
+
+    @Override
     public void checkStep(CommittedStep step) {
         long minRowCapacity = minMemoryCapacity + (history.allowsUnusedDisks() ? 0 : minDiskCapacity);
         // A capacity only stops growth, whereas table.max_rows also shrinks a shard.
@@ -108,7 +114,7 @@ final class NoEarlyExpiry implements Invariant {
             if (change.coveredEventCount() > 0) {
                 writtenIdleSinceNanos.remove(key);
             }
-            if (!change.after().isPresent() && !isOmitted(change) && !isDeleted(step.shard(), change)) {
+            if (!change.after().isPresent() && !isOmitted(change) && !isDeleted(step, change)) {
                 Duration idleTime = Duration.ofNanos(history.getNanos() - getIdleSinceNanos(key));
                 Duration ttl = history.getSchema().features().get(key.feature()).ttl();
                 boolean isExpired = idleTime.compareTo(ttl) > 0;
@@ -230,10 +236,15 @@ final class NoEarlyExpiry implements Invariant {
         }
     }
 
-    private boolean isDeleted(int shard, RowChange change) {
+    private boolean isDeleted(CommittedStep step, RowChange change) {
+        OperationState state = step.operationState();
         return RowValue.ABSENT.equals(change.assignedValue())
-                || pendingOperationsByShard.get(shard).stream()
-                        .anyMatch(batch -> change.key().isIn(batch.operation().getReplacedRange()));
+                || pendingOperationsByShard.get(step.shard()).stream()
+                        .map(CommittedBatch::operation)
+                        .filter(operation -> operation.getRestoreSequence() == 0
+                                || (operation.getRestoreId() == state.getRestoreId()
+                                        && operation.getRestoreSequence() == state.getRestoreSequence() + 1))
+                        .anyMatch(operation -> change.key().isIn(operation.getReplacedRange()));
     }
 
     private long getIdleSinceNanos(RowKey key) {

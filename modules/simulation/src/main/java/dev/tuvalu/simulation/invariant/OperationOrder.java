@@ -43,6 +43,11 @@ final class OperationOrder implements Invariant {
     }
 
     @Override
+    public void checkUnloggedOperation(int shard, CommittedBatch batch) {
+        predecessorsByBatch.put(batch.fingerprint(), Token.EMPTY);
+    }
+
+    @Override
     public void checkStep(CommittedStep step) {
         for (CommittedBatch batch : step.batches()) {
             Token predecessors = requireNonNull(predecessorsByBatch.get(batch.fingerprint()));

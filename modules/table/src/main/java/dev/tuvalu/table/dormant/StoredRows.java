@@ -127,7 +127,7 @@ public final class StoredRows {
     }
 
     /** Returns the rows whose unsigned hashes are from {@code minHash} to {@code maxHash}. */
-    StoredRows selectHashes(long minHash, long maxHash) {
+    public StoredRows selectHashes(long minHash, long maxHash) {
         return copyRange(countBelow(minHash, 0), countBelow(maxHash, Integer.MAX_VALUE));
     }
 

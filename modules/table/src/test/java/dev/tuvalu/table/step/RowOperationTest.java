@@ -17,6 +17,7 @@ import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.table.TestShard;
 import dev.tuvalu.table.codec.UpdateEncoding;
+import dev.tuvalu.table.dormant.StoredRows;
 import dev.tuvalu.table.eviction.MemoryShare;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -114,9 +115,8 @@ class RowOperationTest {
     void deletesALargeRangeInSeveralSteps() {
         shard.commitStep(TestShard.createKeys(1, 0, 10));
         Set<RowValues> expectedRows = listRows(shard);
-        RowOperation operation = RangeReader.readRange(
-                        shard.owner, createRange(shard, 0).build(), 0)
-                .join();
+        RowOperation operation =
+                createReader(shard, 0).readRange(createRange(shard).build());
         shard.commitStep(TestShard.createKeys(1, 0, 70_000));
 
         assertThat(applyOperation(shard, operation, Long.MAX_VALUE)).isEqualTo(3);
@@ -442,31 +442,26 @@ class RowOperationTest {
 
     private static List<RowOperation> readRanges(TestShard source, int maxRowCount) {
         var operations = new ArrayList<RowOperation>();
-        KeyRange.Builder rest = createRange(source, 0);
-        while (rest.getFirstSegment() < rest.getEndSegment()) {
-            KeyRange range = RangeReader.selectPrefix(source.owner, rest.build(), maxRowCount);
-            operations.add(RangeReader.readRange(source.owner, range, source.clockMillis)
-                    .join());
-            rest = range.getMaxHash() == -1
-                    ? createRange(source, range.getEndSegment())
-                    : range.toBuilder().setMinHash(range.getMaxHash() + 1).setMaxHash(-1);
-        }
+        createReader(source, source.clockMillis).readRanges(createRange(source).build(), maxRowCount, operations::add);
         return operations;
     }
 
-    private static KeyRange.Builder createRange(TestShard source, int firstSegment) {
+    private static RangeReader createReader(TestShard source, long clockMillis) {
+        return new RangeReader(
+                source.owner, _ -> new StoredRows(source.owner.getLayout().getRowShape(), new byte[0]), clockMillis);
+    }
+
+    private static KeyRange.Builder createRange(TestShard source) {
         int segmentCount = source.settings.segmentCount();
         return KeyRange.newBuilder()
                 .setMaxHash(-1)
                 .setSegmentCount(segmentCount)
-                .setFirstSegment(firstSegment)
                 .setEndSegment(segmentCount);
     }
 
     private static Set<RowValues> listRows(TestShard source) {
-        RowValues rows = RangeReader.readRange(
-                        source.owner, createRange(source, 0).build(), source.clockMillis)
-                .join()
+        RowValues rows = createReader(source, source.clockMillis)
+                .readRange(createRange(source).build())
                 .getWrittenRows();
         var builder = new RowValuesBuilder(ROW_LENGTH);
         var singleRows = new HashSet<RowValues>();

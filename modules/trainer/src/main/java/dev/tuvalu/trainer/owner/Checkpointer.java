@@ -84,7 +84,10 @@ final class Checkpointer {
     /** Counts a committed step, and starts a checkpoint if one is due. */
     void recordStep(int sizeBytes) {
         logBytes += sizeBytes;
-        if (!running && (loop.getNanos() - dueNanos >= 0 || logBytes >= triggerBytes || isDiskShort())) {
+        // A restore writes each row once, so a checkpoint during it would copy the log and replace nothing.
+        boolean isLogLarge = logBytes >= triggerBytes
+                && !copy.getLastStep().getOperationState().hasIncompleteRestore();
+        if (!running && (loop.getNanos() - dueNanos >= 0 || isLogLarge || isDiskShort())) {
             running = true;
             speedup = Math.max(1, (double) logBytes / triggerBytes);
             logBytes = 0;

@@ -6,8 +6,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.protobuf.Empty;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.core.runtime.ClosedStream;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.core.runtime.Transport;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 
 /** Routes pushes, lag reports, head reads and replays to the delta logs that are assigned to this node. Thread-safe. */
 public final class DeltaLogServer {
@@ -37,6 +41,14 @@ public final class DeltaLogServer {
         transport.register(ShardMethods.REPORT_LAG, this::recordLag);
         transport.register(ShardMethods.GET_HEADS, this::getHeads);
         transport.register(ShardMethods.READ_STEPS, this::readSteps);
+        transport.register(
+                CutCoordinator.ALIGN_SHARD,
+                request -> callOwner(request.getShard(), owner -> owner.alignShard(request)));
+    }
+
+    /** Requires a valid request. */
+    public CompletableFuture<RestoreRowsResponse> restoreRows(RestoreRowsRequest request) {
+        return callOwner(request.getShard(), owner -> owner.restoreRows(request.getOperation()));
     }
 
     void addLog(int shard, DeltaLog log) {
@@ -103,11 +115,28 @@ public final class DeltaLogServer {
     private CompletableFuture<ReadStepsResponse> readSteps(ReadStepsRequest request) {
         DeltaLog log = logs.get(request.getShard());
         if (log == null) {
-            return failedFuture(
-                    new TuvaluException(ErrorCode.UNAVAILABLE, "Not the owner of shard " + request.getShard()));
+            return failedFuture(createNotOwnerError(request.getShard()));
         }
         var result = new CompletableFuture<ReadStepsResponse>();
         log.getLoop().execute(() -> log.readSteps(request, result));
         return result;
+    }
+
+    private <T> CompletableFuture<T> callOwner(int shard, Function<ShardOwner, CompletableFuture<T>> call) {
+        DeltaLog log = logs.get(shard);
+        if (log == null) {
+            return failedFuture(createNotOwnerError(shard));
+        }
+        return LoopFutures.callOnLoop(
+                log.getLoop(),
+                () -> {
+                    ShardOwner owner = log.getOwner();
+                    return owner == null ? failedFuture(createNotOwnerError(shard)) : call.apply(owner);
+                },
+                Function.identity());
+    }
+
+    private static TuvaluException createNotOwnerError(int shard) {
+        return new TuvaluException(ErrorCode.UNAVAILABLE, "Not the owner of shard " + shard);
     }
 }

@@ -1,7 +1,8 @@
 package dev.tuvalu.trainer.owner;
 
-import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.trainer.owner.PushQueue.QueuedPush;
@@ -48,6 +49,11 @@ final class GradientInbox {
     /** The push of a row operation that follows the drained pushes. No further push is drained before it. */
     private @Nullable QueuedPush dueOperation;
 
+    /** By partition, the position at which a cut stops the draining; empty without one. */
+    private List<LogPosition> limit = List.of();
+
+    private long completedUnloggedCount;
+
     GradientInbox(EventLoop loop, List<LogPosition> watermarks, Step lastStep, long repairTimestamp, long windowBytes) {
         this.loop = loop;
         this.maxUnreportedBytes = windowBytes / REPORTS_PER_WINDOW;
@@ -91,8 +97,8 @@ final class GradientInbox {
     int drainInto(StepBuilder builder) {
         int eventPushCount = 0;
         while (!throttled && dueOperation == null && !builder.isFull()) {
-            QueuedPush queued = queue.pollPush(added.watermarks());
-            if (queued == null || !queued.push().getOperation().isEmpty()) {
+            QueuedPush queued = queue.pollPush(added.watermarks(), this::isHeld);
+            if (queued == null || queued.isOperation()) {
                 dueOperation = queued;
                 break;
             }
@@ -107,16 +113,56 @@ final class GradientInbox {
         return eventPushCount;
     }
 
-    /** Returns the serialized operation at which draining has stopped, or null. */
-    @Nullable
-    ByteString getDueOperation() {
-        return dueOperation == null ? null : dueOperation.push().getOperation();
+    /** Queues an operation that is in no event log, behind the accepted pushes. */
+    void addUnloggedOperation(RowOperation operation) {
+        queue.addUnloggedOperation(operation);
+    }
+
+    boolean hasDueOperation() {
+        return dueOperation != null;
+    }
+
+    /** Returns the operation at which draining has stopped. */
+    RowOperation decodeDueOperation() {
+        QueuedPush due = Objects.requireNonNull(dueOperation);
+        return Objects.requireNonNullElseGet(
+                due.unloggedOperation(),
+                () -> EventEntryCodec.decodeOperation(due.push().getOperation()));
     }
 
     /** Adds the due operation to the position, because the next step completes it. */
     void completeOperation() {
-        advancePosition(Objects.requireNonNull(dueOperation));
+        QueuedPush due = Objects.requireNonNull(dueOperation);
+        if (due.partition() == PushQueue.NO_PARTITION) {
+            completedUnloggedCount++;
+        } else {
+            advancePosition(due);
+        }
         dueOperation = null;
+    }
+
+    long getCompletedUnloggedCount() {
+        return completedUnloggedCount;
+    }
+
+    /** Returns the positions after the drained pushes and the due operation, which the shard reaches in any case. */
+    List<LogPosition> getDrainedPositions() {
+        LogPosition[] positions = added.watermarks().clone();
+        if (dueOperation != null && dueOperation.partition() != PushQueue.NO_PARTITION) {
+            positions[dueOperation.partition()] =
+                    LogPosition.decodePosition(dueOperation.push().getToPosition());
+        }
+        return List.of(positions);
+    }
+
+    /** Stops each partition at the first boundary between two entries at or after its position. An empty list ends the limit. */
+    void setLimit(List<LogPosition> positions) {
+        limit = positions;
+    }
+
+    boolean hasReachedLimit() {
+        return dueOperation == null
+                && IntStream.range(0, acceptedPositions.length).allMatch(this::isHeld);
     }
 
     /** Returns the progress of a step that has every push that was drained. */
@@ -176,6 +222,14 @@ final class GradientInbox {
                 .setRestoreId(step.getOperationState().getRestoreId())
                 .setIncomplete(step.getOperationState().hasIncompleteRestore())
                 .build();
+    }
+
+    private boolean isHeld(int partition) {
+        if (limit.isEmpty() || partition == PushQueue.NO_PARTITION) {
+            return !limit.isEmpty();
+        }
+        LogPosition position = added.watermarks()[partition];
+        return position.eventIndex() == 0 && !limit.get(partition).isAfter(position);
     }
 
     private void advancePosition(QueuedPush queued) {

@@ -1,11 +1,13 @@
 package dev.tuvalu.trainer.owner;
 
+import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.trainer.proto.Push;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +15,15 @@ import org.jspecify.annotations.Nullable;
  * {@code after_offsets}, and the later pushes of its partition wait behind it. Not thread-safe.
  */
 final class PushQueue {
-    record QueuedPush(int partition, Push push) {}
+    /** The partition of an operation that is in no event log. */
+    static final int NO_PARTITION = -1;
+
+    /** {@code unloggedOperation} is set only with {@link #NO_PARTITION}, whose {@code push} is empty. */
+    record QueuedPush(int partition, Push push, @Nullable RowOperation unloggedOperation) {
+        boolean isOperation() {
+            return unloggedOperation != null || !push.getOperation().isEmpty();
+        }
+    }
 
     private final Deque<QueuedPush> arrived = new ArrayDeque<>();
 
@@ -21,15 +31,20 @@ final class PushQueue {
     private final Map<Integer, Deque<QueuedPush>> waitingByPartition = new LinkedHashMap<>();
 
     void addPush(int partition, Push push) {
-        arrived.add(new QueuedPush(partition, push));
+        arrived.add(new QueuedPush(partition, push, null));
     }
 
-    /** Removes the next push that may follow {@code watermarks}; returns null if there is none. */
+    void addUnloggedOperation(RowOperation operation) {
+        arrived.add(new QueuedPush(NO_PARTITION, Push.getDefaultInstance(), operation));
+    }
+
+    /** Removes the next push that may follow {@code watermarks} and whose partition is not held; returns null if there is none. */
     @Nullable
-    QueuedPush pollPush(LogPosition[] watermarks) {
+    QueuedPush pollPush(LogPosition[] watermarks, IntPredicate isHeld) {
         for (var iterator = waitingByPartition.values().iterator(); iterator.hasNext(); ) {
             Deque<QueuedPush> waiting = iterator.next();
-            if (isReady(waiting.element().push(), watermarks)) {
+            if (!isHeld.test(waiting.element().partition())
+                    && isReady(waiting.element().push(), watermarks)) {
                 QueuedPush queued = waiting.remove();
                 if (waiting.isEmpty()) {
                     iterator.remove();
@@ -38,7 +53,9 @@ final class PushQueue {
             }
         }
         for (QueuedPush queued = arrived.poll(); queued != null; queued = arrived.poll()) {
-            if (!waitingByPartition.containsKey(queued.partition()) && isReady(queued.push(), watermarks)) {
+            if (!waitingByPartition.containsKey(queued.partition())
+                    && !isHeld.test(queued.partition())
+                    && isReady(queued.push(), watermarks)) {
                 return queued;
             }
             waitingByPartition

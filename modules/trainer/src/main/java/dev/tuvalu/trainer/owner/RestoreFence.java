@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each step the {@link OperationState} of the previous one, begins and finishes restores, and discards the operations
- * of any restore but the incomplete one. All beginnings are in one partition, so the shards agree on the last of them.
+ * of any restore but the incomplete one, and those that are repeated or out of sequence.
+ * All beginnings are in one partition, so the shards agree on the last of them.
  */
 record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder {
     @Override
@@ -62,6 +63,8 @@ record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder
             long rowCount = Math.max(
                     copy.getState().getRowCount(), state.getIncompleteRestore().getStartRowCount());
             state.setRestoreId(operation.getRestoreId())
+                    .clearRestoreSequence()
+                    .clearSnapshotOrigin()
                     .getIncompleteRestoreBuilder()
                     .setStartRowCount(rowCount);
         }
@@ -69,14 +72,21 @@ record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder
         boolean isLast = delegate.buildOperationStep(operation, step);
         if (isLast && operation.getRestoreId() != 0) {
             state.setReceivedRowCount(state.getReceivedRowCount() + RowOperations.countWrittenRows(operation));
+            state.setRestoreSequence(Math.max(state.getRestoreSequence(), operation.getRestoreSequence()));
         }
         if (isLast && operation.getRestorePhase() == RestorePhase.RESTORE_PHASE_FINISH) {
             state.clearIncompleteRestore();
+            if (operation.hasSnapshotOrigin()) {
+                state.setSnapshotOrigin(operation.getSnapshotOrigin());
+            }
         }
         return isLast;
     }
 
     private static boolean isDiscarded(RowOperation operation, OperationStateOrBuilder state) {
+        if (operation.getRestoreSequence() != 0 && operation.getRestoreSequence() != state.getRestoreSequence() + 1) {
+            return true;
+        }
         return operation.getRestoreId() != 0
                 && operation.getRestorePhase() != RestorePhase.RESTORE_PHASE_BEGIN
                 && !(state.hasIncompleteRestore() && operation.getRestoreId() == state.getRestoreId());

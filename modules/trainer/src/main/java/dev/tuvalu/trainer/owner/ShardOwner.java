@@ -2,15 +2,14 @@ package dev.tuvalu.trainer.owner;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.FreshnessStage;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.Timing;
-import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.log.LogWriter;
 import dev.tuvalu.shard.DenseState;
 import dev.tuvalu.shard.LogPosition;
@@ -20,6 +19,8 @@ import dev.tuvalu.shard.proto.LagReport;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.owner.GradientInbox.Progress;
+import dev.tuvalu.trainer.proto.AlignRequest;
+import dev.tuvalu.trainer.proto.AlignResponse;
 import dev.tuvalu.trainer.proto.Push;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
@@ -77,6 +78,8 @@ final class ShardOwner {
     private final ShardClock clock;
     private final Checkpointer checkpointer;
     private final FanOutThrottle throttle;
+    private final CutHold cutHold;
+    private final RestoredRows restoredRows;
     private final Supplier<Duration> heartbeatInterval;
     private final Counter throttledPushes;
     private final Timer pushStage;
@@ -125,6 +128,8 @@ final class ShardOwner {
         this.clock = new ShardClock(lastStep.getClockMillis(), inbox.getAddedOffsets(), scope.getNanos());
         this.checkpointer = new Checkpointer(context, copy, writer, scope);
         this.throttle = new FanOutThrottle(copy.getWindowBytes());
+        this.cutHold = new CutHold(scope, inbox, this::resumeDraining);
+        this.restoredRows = new RestoredRows(context, copy, inbox);
         this.heartbeatInterval = context.node().liveConfig().followConfig(Timing::getHeartbeatInterval);
         this.throttledPushes = Counter.builder("tuvalu.owner.throttled.pushes")
                 .description("Pushes deferred by a full step or lagging replicas")
@@ -143,6 +148,8 @@ final class ShardOwner {
         inbox.closeSessions();
         checkpointer.abortCheckpoint();
         headReads.forEach(HeadRead::fail);
+        cutHold.stop();
+        restoredRows.stop();
     }
 
     GradientInbox getInbox() {
@@ -165,6 +172,16 @@ final class ShardOwner {
             drainInbox();
             scheduleStep();
         }
+    }
+
+    CompletableFuture<AlignResponse> alignShard(AlignRequest request) {
+        return cutHold.handleRequest(request, copy.getLastStep());
+    }
+
+    CompletableFuture<RestoreRowsResponse> restoreRows(RowOperation operation) {
+        CompletableFuture<RestoreRowsResponse> result = restoredRows.acceptOperation(operation);
+        resumeDraining();
+        return result;
     }
 
     void recordLag(LagReport report) {
@@ -201,6 +218,11 @@ final class ShardOwner {
         drainInbox();
     }
 
+    private void resumeDraining() {
+        drainInbox();
+        scheduleStep();
+    }
+
     private void drainInbox() {
         if (preparing) {
             return;
@@ -221,7 +243,10 @@ final class ShardOwner {
     }
 
     private long computeDueNanos() {
-        boolean hasOperation = inbox.getDueOperation() != null;
+        if (cutHold.isStepDue()) {
+            return lastStepNanos;
+        }
+        boolean hasOperation = inbox.hasDueOperation();
         if (!eventPushNanos.isEmpty() || hasOperation) {
             return trigger.getDueNanos(context.getTickInterval(), builder.isFull() || hasOperation);
         }
@@ -252,9 +277,7 @@ final class ShardOwner {
             return;
         }
         // A due operation follows the drained gradients, so those get their step first.
-        ByteString dueOperation = inbox.getDueOperation();
-        RowOperation operation =
-                dueOperation == null || hasGradients() ? null : EventEntryCodec.decodeOperation(dueOperation);
+        RowOperation operation = inbox.hasDueOperation() && !hasGradients() ? inbox.decodeDueOperation() : null;
         CompletableFuture<?> preparation = builder.prepareStep(operation, copy.getLastStep());
         if (preparation.state() == Future.State.SUCCESS) {
             appendPreparedStep(operation);
@@ -298,6 +321,7 @@ final class ShardOwner {
             builder = currentBuilder.get();
         }
         Step step = next.build();
+        cutHold.recordBuiltStep();
         int headReadCount = headReads.size();
         boolean hasEvents = !eventPushNanos.isEmpty();
         long appendNanos = scope.getNanos();
@@ -322,7 +346,8 @@ final class ShardOwner {
     private boolean tryDeferGradients() {
         if (copy.getState() instanceof DenseState dense
                 && hasGradients()
-                && inbox.getDueOperation() == null
+                && !inbox.hasDueOperation()
+                && !cutHold.isStepDue()
                 && !builder.isFull()) {
             return denseSchedule.tryDeferStep(
                     dense.getEncodedNetwork().size(),
@@ -343,6 +368,8 @@ final class ShardOwner {
             read.result().complete(read.version());
         }
         inbox.recordCommit(progress, step);
+        cutHold.recordCommit(step);
+        restoredRows.recordCommit(inbox.getCompletedUnloggedCount(), step);
         throttle.recordStep(step.getVersion(), step.getRows().size());
         checkpointer.recordStep(step.getSerializedSize());
         updateThrottle();

@@ -1,0 +1,116 @@
+package dev.tuvalu.trainer.owner;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.collect.Lists;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Token;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.Cut;
+import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.runtime.LoopFutures;
+import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.runtime.RpcMethod;
+import dev.tuvalu.shard.LogPosition;
+import dev.tuvalu.trainer.proto.AlignRequest;
+import dev.tuvalu.trainer.proto.AlignResponse;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Creates a <em>cut</em>: one step per shard, the dense shard included, all of which have the same watermarks.
+ *
+ * <ol>
+ *   <li>Probe: every shard has an active owner that has committed the required token. Nothing is held for a cut that cannot succeed.
+ *   <li>Hold: each owner stops adding pushes to its steps, and reports its positions.
+ *   <li>Align: the target is each partition's highest position. Each owner adds exactly the pushes below it, makes a step, and continues.
+ * </ol>
+ *
+ * <p>Some shard has already taken every push below the target, so the workers have sent it to all. That shard had also taken the
+ * push's {@code after_offsets}, so those are below the target too. An owner therefore waits for no event log, no backlog and no
+ * cycle. Nothing is stored, and the {@link CutHold} of each owner times out by itself, so a coordinator may fail at any time.
+ */
+public record CutCoordinator(NodeContext context, Cluster cluster) {
+    static final RpcMethod<AlignRequest, AlignResponse> ALIGN_SHARD = new RpcMethod<>(
+            "AlignShard", AlignRequest.parser(), AlignResponse.parser(), RpcMethod.TrafficClass.CONTROL);
+
+    /** Includes the commit of the step, during which nothing is held. */
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+    /** Returns a cut that covers {@code minToken}, or fails with {@code UNAVAILABLE}. Thread-safe. */
+    public CompletableFuture<Cut> createCut(Token minToken) {
+        var futures = new LoopFutures(context.controlLoop());
+        return futures.chainStage(
+                callOwners(AlignRequest.newBuilder().setPhase(AlignRequest.Phase.PROBE), CALL_TIMEOUT), probes -> {
+                    for (int shard = 0; shard < probes.size(); shard++) {
+                        if (!minToken.isCoveredBy(decodeOffsets(probes.get(shard)))) {
+                            throw new TuvaluException(
+                                    ErrorCode.UNAVAILABLE,
+                                    "Shard %d has not trained the events before min_token yet".formatted(shard));
+                        }
+                    }
+                    return alignShards(
+                            futures, context.controlLoop().getRandom().nextLong());
+                });
+    }
+
+    private CompletableFuture<Cut> alignShards(LoopFutures futures, long cutId) {
+        var request = AlignRequest.newBuilder().setCutId(cutId);
+        CompletableFuture<List<AlignResponse>> holds = futures.handleFailure(
+                callOwners(request.clone().setPhase(AlignRequest.Phase.HOLD), CutHold.TIMEOUT), error -> {
+                    futures.ignoreOutcome(
+                            callOwners(request.clone().setPhase(AlignRequest.Phase.RELEASE), CutHold.TIMEOUT));
+                    return failedFuture(error);
+                });
+        return futures.mapValue(
+                futures.chainStage(
+                        holds,
+                        held -> callOwners(
+                                request.clone()
+                                        .setPhase(AlignRequest.Phase.ALIGN)
+                                        .addAllTargetPositions(findMaxPositions(held)),
+                                CALL_TIMEOUT)),
+                this::buildCut);
+    }
+
+    private List<Long> findMaxPositions(List<AlignResponse> responses) {
+        return IntStream.range(0, context.schema().partitionCount())
+                .mapToObj(partition ->
+                        Collections.max(Lists.transform(responses, response -> response.getPositions(partition))))
+                .toList();
+    }
+
+    /** The positions can differ if a worker was replaced, and its successor ends its ranges elsewhere. */
+    private Cut buildCut(List<AlignResponse> steps) {
+        if (steps.stream().map(AlignResponse::getPositionsList).distinct().count() > 1) {
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE, "The shards stopped at different offsets, because a worker was replaced");
+        }
+        return Cut.newBuilder()
+                .setToken(cluster.requireTokenIssuer().encodeToken(Token.ofOffsets(decodeOffsets(steps.getFirst()))))
+                .addAllVersions(Lists.transform(steps, AlignResponse::getVersion))
+                .build();
+    }
+
+    private CompletableFuture<List<AlignResponse>> callOwners(AlignRequest.Builder request, Duration timeout) {
+        ClusterView view = cluster.getView();
+        return LoopFutures.collectValues(
+                IntStream.rangeClosed(0, context.schema().getDenseShard())
+                        .mapToObj(shard -> cluster.call(
+                                view.getShard(shard).getOwner(),
+                                ALIGN_SHARD,
+                                request.setShard(shard).build(),
+                                timeout))
+                        .toList());
+    }
+
+    private static long[] decodeOffsets(AlignResponse response) {
+        return response.getPositionsList().stream()
+                .mapToLong(position -> LogPosition.decodePosition(position).offset())
+                .toArray();
+    }
+}
