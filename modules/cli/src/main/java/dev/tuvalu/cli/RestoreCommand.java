@@ -1,5 +1,7 @@
 package dev.tuvalu.cli;
 
+import com.google.common.io.Closer;
+import dev.tuvalu.snapshot.store.SnapshotStore;
 import com.google.common.collect.Lists;
 import dev.tuvalu.snapshot.ModelLifecycle;
 import dev.tuvalu.snapshot.ModelRestorer;
@@ -21,19 +23,19 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "restore", description = "Replaces the model of a running cluster with a snapshot.")
 final class RestoreCommand extends Subcommand {
-    @Parameters(paramLabel = "DIRECTORY", description = "The output of \"tuvalu snapshot\".")
-    private Path directory = Path.of("");
+    @Parameters(paramLabel = "SOURCE", description = "The output of \"tuvalu snapshot\": a directory, or s3://BUCKET/PREFIX.")
+    private String location = "";
 
-    @Option(
+@Option(
             names = "--allow-eviction",
             description = "Restores more rows than the cluster holds; idle ones are evicted.")
     private boolean allowEviction;
 
     @Option(
             names = "--deletions-from",
-            paramLabel = "DIRECTORY",
+            paramLabel = "SOURCE",
             description = "Also leaves out the rows whose deletion is recorded in this later snapshot; repeatable.")
-    private List<Path> deletionDirectories = new ArrayList<>();
+    private List<String> deletionLocations = new ArrayList<>();
 
     @Option(
             names = "--allow-unrecorded-deletions",
@@ -47,17 +49,26 @@ final class RestoreCommand extends Subcommand {
     private boolean rewindSources;
 
     @Mixin
-    private final ClusterOptions cluster = new ClusterOptions();
+    private final StoreOptions stores = new StoreOptions();
+
+@Mixin
+private final ClusterOptions cluster = new ClusterOptions();
 
     @Mixin
     private final TimeoutOption timeout = new TimeoutOption();
 
     @Override
     public Integer call() throws IOException {
-        Snapshot snapshot = Snapshot.openSnapshot(new DirectoryStore(directory));
-        List<ModelLifecycle> otherClusters =
-                SnapshotFiles.readLaterLifecycles(snapshot, Lists.transform(deletionDirectories, DirectoryStore::new));
-        var options = new ModelRestorer.Options(allowEviction, allowUnrecordedDeletions, rewindSources, otherClusters);
+        try (var closer = Closer.create()) {
+            restoreSnapshot(closer.register(stores.openStore(location)), deletionLocations.stream().map(stores::openStore).map(closer::register).toList());
+        }
+        return ExitCode.OK;
+    }
+
+    private void restoreSnapshot(SnapshotStore store, List<SnapshotStore> deletionStores) throws IOException {
+        Snapshot snapshot = Snapshot.openSnapshot(store);
+        List<ModelLifecycle> otherClusters = SnapshotFiles.readLaterLifecycles(snapshot, deletionStores);
+var options = new ModelRestorer.Options(allowEviction, allowUnrecordedDeletions, rewindSources, otherClusters);
         try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout())) {
             printResult(new ModelRestorer(model, snapshot, options, new SecureRandom()).restoreModel());
             snapshot.getSources().ifPresent(this::printOverlap);
@@ -67,8 +78,7 @@ final class RestoreCommand extends Subcommand {
                             () -> getOutput()
                                     .println(
                                             "The snapshot has format version 1, whose release recorded no deletions. Repeat those between the snapshot and the upgrade."));
-        }
-        return ExitCode.OK;
+}
     }
 
     private void printOverlap(SnapshotSources sources) {

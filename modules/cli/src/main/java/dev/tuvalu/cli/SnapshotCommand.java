@@ -1,5 +1,6 @@
 package dev.tuvalu.cli;
 
+import dev.tuvalu.snapshot.store.SnapshotStore;
 import dev.tuvalu.snapshot.SnapshotWriter;
 import dev.tuvalu.snapshot.store.DirectoryStore;
 import java.io.IOException;
@@ -10,10 +11,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "snapshot", description = "Writes the whole model of a running cluster to a directory.")
+@Command(name = "snapshot", description = "Writes the whole model of a running cluster, at one cut of its events.")
 final class SnapshotCommand extends Subcommand {
-    @Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory.")
-    private Path directory = Path.of("");
+    @Parameters(paramLabel = "DESTINATION", description = "A new or empty directory, or s3://BUCKET/PREFIX.")
+    private String location = "";
 
     @Option(
             names = "--deletions-only",
@@ -21,15 +22,19 @@ final class SnapshotCommand extends Subcommand {
     private boolean deletionsOnly;
 
     @Mixin
-    private final ClusterOptions cluster = new ClusterOptions();
+    private final StoreOptions stores = new StoreOptions();
+
+@Mixin
+private final ClusterOptions cluster = new ClusterOptions();
 
     @Mixin
     private final TimeoutOption timeout = new TimeoutOption();
 
     @Override
     public Integer call() throws IOException {
-        try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout())) {
-            var store = new DirectoryStore(directory);
+        try (SnapshotStore store = stores.openStore(location);
+var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout())) {
+            
             if (deletionsOnly) {
                 SnapshotWriter.writeDeletions(store, model);
                 getOutput().printf("The record of deletions is in %s.%n", store);

@@ -1,5 +1,6 @@
 package dev.tuvalu.table;
 
+import dev.tuvalu.table.ReadViewPublisher.ReadView;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
