@@ -95,7 +95,7 @@ class DeadLetterIT {
 
         // Another cluster in the same group has rejected a record that this one has trained.
         Headers headers = broker.readFirstPartition("events.invalid").getFirst().headers();
-        Map.of("offset", "0", "partition", "0", "cluster", "other", "incarnation", "1")
+        Map.of("offset", "0", "partition", "0", "cluster", "other", "span", "1")
                 .forEach(
                         (name, value) -> headers.remove("tuvalu." + name).add("tuvalu." + name, value.getBytes(UTF_8)));
         try (var producer = broker.createProducer(Map.of())) {

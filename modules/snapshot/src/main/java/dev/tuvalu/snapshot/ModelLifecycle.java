@@ -18,10 +18,10 @@ public record ModelLifecycle(List<ShardLifecycle> shards) {
         return DeletionSet.fromRecords(Lists.transform(shards, ShardLifecycle::getDeletions));
     }
 
-    /** A full record takes about 50 MB. */
+    /** Keeps each shard's latest and truncated timestamps. A full record takes about 50 MB. */
     ModelLifecycle removeDeletions() {
         return new ModelLifecycle(shards.stream()
-                .map(shard -> shard.toBuilder().clearDeletions().build())
+                .map(shard -> shard.toBuilder().setDeletions(shard.getDeletions().toBuilder().clearDigests().clearTimestamps().clearTimestampLeads()).build())
                 .toList());
     }
 
@@ -40,7 +40,7 @@ public record ModelLifecycle(List<ShardLifecycle> shards) {
     boolean isTruncatedAfter(ModelLifecycle earlier) {
         long commonTimestamp = earlier.getCommonTimestamp();
         // A restore of the earlier snapshot copies its truncation to every shard.
-        long earlierTruncation = earlier.collectDeletions().getTruncatedTimestamp();
+        long earlierTruncation = earlier.removeDeletions().collectDeletions().getTruncatedTimestamp();
         return IntStream.range(0, shards.size())
                 .filter(shard -> shards.get(shard).getDeletions().getTruncatedTimestamp() != earlierTruncation)
                 .anyMatch(shard -> shards.get(shard).getDeletions().getTruncatedTimestamp()

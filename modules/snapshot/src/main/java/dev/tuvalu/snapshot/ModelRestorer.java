@@ -92,7 +92,7 @@ public final class ModelRestorer {
                 .mapToObj(shard -> new ShardWriter(cluster, shard, restoreId))
                 .toList();
         this.deletions = new RestoreDeletions(
-                snapshot.getLifecycle(), options.otherClusters(), options.allowUnrecordedDeletions());
+                snapshot, options.otherClusters(), options.allowUnrecordedDeletions());
     }
 
     /** The message of a failure says whether the model has changed. */

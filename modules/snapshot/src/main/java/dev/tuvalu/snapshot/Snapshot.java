@@ -1,5 +1,6 @@
 package dev.tuvalu.snapshot;
 
+import dev.tuvalu.core.data.DeletionSet;
 import static java.util.Objects.requireNonNull;
 
 import com.typesafe.config.Config;
@@ -22,6 +23,7 @@ public final class Snapshot {
 
     private final SnapshotFiles files;
     private final ModelLifecycle lifecycle;
+private final DeletionSet deletions;
     private final Optional<SnapshotSources> sources;
     private final Config manifest;
     private final Config modelConfig;
@@ -34,7 +36,9 @@ public final class Snapshot {
         if (!manifest.hasPath("row_count")) {
             throw new IOException(store + " was written with --deletions-only, and holds no model");
         }
-        this.lifecycle = files.readLifecycle();
+        ModelLifecycle stored = files.readLifecycle();
+this.lifecycle = stored.removeDeletions();
+this.deletions = stored.collectDeletions();
         this.sources = SnapshotSources.readSources(files);
         this.modelConfig = SnapshotFormat.parseModelConfig(
                 files.readFile(SnapshotFormat.CONFIG_FILE).toStringUtf8());
@@ -66,6 +70,11 @@ public final class Snapshot {
         return Instant.parse(manifest.getString("created_at"));
     }
 
+    DeletionSet getDeletions() {
+        return deletions;
+    }
+
+    /** The records of deletions have only their latest and truncated timestamps. */
     ModelLifecycle getLifecycle() {
         return lifecycle;
     }

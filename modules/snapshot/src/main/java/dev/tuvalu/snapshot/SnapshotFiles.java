@@ -43,20 +43,20 @@ public final class SnapshotFiles {
 
     /**
      * Reads the lifecycles in {@code stores}, each without the deletions of {@code snapshot} and of the earlier ones.
-     * Successive records are mostly equal, and a full one takes 32 MB.
+     * Successive records are mostly equal, and a full one takes about 50 MB.
      */
     public static List<ModelLifecycle> readLaterLifecycles(Snapshot snapshot, List<SnapshotStore> stores)
             throws IOException {
         var lifecycles = new ArrayList<ModelLifecycle>();
-        DeletionSet known = snapshot.getLifecycle().collectDeletions();
+        DeletionSet added = DeletionSet.EMPTY;
         for (SnapshotStore store : stores) {
             ModelLifecycle lifecycle = new SnapshotFiles(store).readLifecycle();
             checkArgument(
                     !lifecycle.shards().isEmpty(),
                     "--deletions-from is %s, whose format version 1 has no record of deletions",
                     store);
-            lifecycles.add(lifecycle.selectDeletionsMissingFrom(known));
-            known = known.mergeWith(lifecycles.getLast().collectDeletions());
+            lifecycles.add(lifecycle.selectDeletionsMissingFrom(snapshot.getDeletions()).selectDeletionsMissingFrom(added));
+            added = added.mergeWith(lifecycles.getLast().collectDeletions());
         }
         return lifecycles;
     }

@@ -127,7 +127,11 @@ public final class DeletionSet {
     }
 
     public DeletionSet mergeWith(DeletionSet other) {
-        var mergedDigests = new long[digests.length + other.digests.length];
+        if (getSize() == 0 || other.getSize() == 0) {
+            DeletionSet entries = getSize() == 0 ? other : this;
+            return new DeletionSet(entries.digests, entries.timestamps, entries.callTimes, Math.max(latestTimestamp, other.latestTimestamp), Math.max(truncatedTimestamp, other.truncatedTimestamp));
+        }
+        var mergedDigests = new long[getSize() + other.getSize() - countCommonDigests(other)];
         var mergedTimestamps = new long[mergedDigests.length];
         var mergedCallTimes = new long[mergedDigests.length];
         int size = 0;
@@ -146,9 +150,7 @@ public final class DeletionSet {
             }
         }
         return new DeletionSet(
-                Arrays.copyOf(mergedDigests, size),
-                Arrays.copyOf(mergedTimestamps, size),
-                Arrays.copyOf(mergedCallTimes, size),
+                mergedDigests, mergedTimestamps, mergedCallTimes,
                 Math.max(latestTimestamp, other.latestTimestamp),
                 Math.max(truncatedTimestamp, other.truncatedTimestamp));
     }
@@ -204,8 +206,22 @@ public final class DeletionSet {
         return index < 0 ? 0 : timestamps[index];
     }
 
+    private int countCommonDigests(DeletionSet other) {
+        int count = 0;
+        for (int index = 0, otherIndex = 0; index < getSize() && otherIndex < other.getSize(); ) {
+            int order = Long.compare(digests[index], other.digests[otherIndex]);
+            count += order == 0 ? 1 : 0;
+            index += order <= 0 ? 1 : 0;
+            otherIndex += order >= 0 ? 1 : 0;
+        }
+        return count;
+    }
+
     private DeletionSet selectEntries(IntPredicate isSelected) {
         int[] indexes = IntStream.range(0, digests.length).filter(isSelected).toArray();
+        if (indexes.length == digests.length) {
+            return this;
+        }
         return new DeletionSet(
                 Arrays.stream(indexes).mapToLong(index -> digests[index]).toArray(),
                 Arrays.stream(indexes).mapToLong(index -> timestamps[index]).toArray(),
