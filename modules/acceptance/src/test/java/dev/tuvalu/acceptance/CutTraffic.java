@@ -1,39 +1,41 @@
 package dev.tuvalu.acceptance;
 
-import dev.tuvalu.snapshot.Snapshot;
-import dev.tuvalu.client.EventBatchBuilder;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.common.base.Splitter;
-import dev.tuvalu.loadgen.connection.Calls;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.tuvalu.client.TuvaluClient;
-import java.time.Duration;
-import dev.tuvalu.api.v1.TokenResponse;
-import com.google.common.collect.Sets;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import dev.tuvalu.api.v1.RowValues;
-import com.google.common.util.concurrent.Futures;
-import java.util.Set;
-import java.util.List;
-import java.util.stream.Stream;
-import dev.tuvalu.api.v1.SendEventsRequest;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.util.concurrent.Future;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import dev.tuvalu.api.v1.DeleteRowsRequest;
-import java.util.concurrent.ExecutorService;
-import dev.tuvalu.api.v1.Source;
-import java.util.TreeSet;
-import java.util.function.Supplier;
-import java.util.ArrayList;
-import java.util.concurrent.Executors;
-import java.util.Map;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.RowValues;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.api.v1.TokenResponse;
+import dev.tuvalu.client.EventBatchBuilder;
+import dev.tuvalu.client.TuvaluClient;
+import dev.tuvalu.loadgen.connection.Calls;
+import dev.tuvalu.snapshot.Snapshot;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
 /**
  * Kafka records, direct batches and deletions, with a record of their acknowledgements. Every event has a clip and a user of its own, so
  * a snapshot's rows tell which events each shard reflects.
@@ -73,38 +75,66 @@ final class CutTraffic implements AutoCloseable {
     }
 
     List<Long> listRecordIds() {
-        return IntStream.range(0, KAFKA_PARTITION_COUNT).boxed()
-                .flatMap(partition -> LongStream.range(0, recordCount.get()).mapToObj(offset -> encodeRecordId(partition, offset))).toList();
+        return IntStream.range(0, KAFKA_PARTITION_COUNT)
+                .boxed()
+                .flatMap(partition ->
+                        LongStream.range(0, recordCount.get()).mapToObj(offset -> encodeRecordId(partition, offset)))
+                .toList();
     }
 
     /** Asserts that every shard of {@code snapshot} reflects the same events, which include those of {@code before}. */
     void assertIsCut(Snapshot snapshot, Progress before) throws IOException {
-        List<Map<Long, Long>> counts = Stream.<Map<Long, Long>>generate(TreeMap::new).limit(4).toList();
-        snapshot.readOperations("Reading", 1, operation -> {
-            RowValues rows = operation.getWrittenRows();
-            for (int index = 0; index < rows.getEventCountsCount(); index++) {
-                counts.get(rows.getKeys().getFeatures().byteAt(index)).merge(rows.getKeys().getIds(index), rows.getEventCounts(index), Long::sum);
-            }
-        }, _ -> {});
+        List<Map<Long, Long>> counts =
+                Stream.<Map<Long, Long>>generate(TreeMap::new).limit(4).toList();
+        snapshot.readOperations(
+                "Reading",
+                1,
+                operation -> {
+                    RowValues rows = operation.getWrittenRows();
+                    for (int index = 0; index < rows.getEventCountsCount(); index++) {
+                        counts.get(rows.getKeys().getFeatures().byteAt(index))
+                                .merge(rows.getKeys().getIds(index), rows.getEventCounts(index), Long::sum);
+                    }
+                },
+                _ -> {});
         Map<Long, Long> clips = counts.get(1);
-        long cutBatchCount = clips.keySet().stream().filter(id -> id >> PARTITION_SHIFT == 0).map(id -> id / BATCH_SIZE).distinct().count();
+        long cutBatchCount = clips.keySet().stream()
+                .filter(id -> id >> PARTITION_SHIFT == 0)
+                .map(id -> id / BATCH_SIZE)
+                .distinct()
+                .count();
         var expectedClips = new TreeSet<Long>();
         // Consecutive batches go to different partitions, so the cut may have a batch without its predecessor.
-        clips.keySet().stream().filter(id -> id >> PARTITION_SHIFT == 0).map(id -> id / BATCH_SIZE).distinct().forEach(batch -> expectedClips.addAll(listBatchIds(batch)));
+        clips.keySet().stream()
+                .filter(id -> id >> PARTITION_SHIFT == 0)
+                .map(id -> id / BATCH_SIZE)
+                .distinct()
+                .forEach(batch -> expectedClips.addAll(listBatchIds(batch)));
         LongStream.range(0, before.batchCount()).forEach(batch -> expectedClips.addAll(listBatchIds(batch)));
         for (Source source : snapshot.getSources().orElseThrow().before().getSourcesList()) {
-            int partition = Integer.parseInt(Splitter.on('/').splitToList(source.getName()).get(2));
-            LongStream.range(0, source.getOffset()).forEach(offset -> expectedClips.add(encodeRecordId(partition, offset)));
+            int partition = Integer.parseInt(
+                    Splitter.on('/').splitToList(source.getName()).get(2));
+            LongStream.range(0, source.getOffset())
+                    .forEach(offset -> expectedClips.add(encodeRecordId(partition, offset)));
         }
-        assertThat(Sets.symmetricDifference(clips.keySet(), expectedClips)).as("clips").isEmpty();
+        assertThat(Sets.symmetricDifference(clips.keySet(), expectedClips))
+                .as("clips")
+                .isEmpty();
         assertThat(Set.copyOf(clips.values())).containsExactly(1L);
-        assertThat(counts.get(2)).as("authors").isEqualTo(clips.keySet().stream().collect(Collectors.groupingBy(id -> id % AUTHOR_COUNT, Collectors.counting())));
+        assertThat(counts.get(2))
+                .as("authors")
+                .isEqualTo(clips.keySet().stream()
+                        .collect(Collectors.groupingBy(id -> id % AUTHOR_COUNT, Collectors.counting())));
         assertThat(snapshot.getDenseModel().getEventCount()).isEqualTo(clips.size());
 
         // Each deletion follows the previous one and its own batch, so those of a cut are a prefix.
-        Set<Long> deletedUsers = Sets.symmetricDifference(clips.keySet(), counts.get(0).keySet());
+        Set<Long> deletedUsers =
+                Sets.symmetricDifference(clips.keySet(), counts.get(0).keySet());
         assertThat((long) deletedUsers.size()).isBetween(before.deletionCount(), cutBatchCount);
-        assertThat(deletedUsers).containsExactlyInAnyOrderElementsOf(LongStream.range(0, deletedUsers.size()).mapToObj(batch -> batch * BATCH_SIZE).toList());
+        assertThat(deletedUsers)
+                .containsExactlyInAnyOrderElementsOf(LongStream.range(0, deletedUsers.size())
+                        .mapToObj(batch -> batch * BATCH_SIZE)
+                        .toList());
     }
 
     /** Throws the failure of any sender. */
@@ -144,8 +174,12 @@ final class CutTraffic implements AutoCloseable {
             long offset = recordCount.getAndIncrement();
             for (int partition = 0; partition < KAFKA_PARTITION_COUNT; partition++) {
                 long id = encodeRecordId(partition, offset);
-                var _ = producer.send(new ProducerRecord<>(TOPIC, partition, null,
-                        "{\"user\": %d, \"clip\": %d, \"author\": %d, \"category\": 0, \"action\": \"like\"}".formatted(id, id, id % AUTHOR_COUNT)));
+                var _ = producer.send(new ProducerRecord<>(
+                        TOPIC,
+                        partition,
+                        null,
+                        "{\"user\": %d, \"clip\": %d, \"author\": %d, \"category\": 0, \"action\": \"like\"}"
+                                .formatted(id, id, id % AUTHOR_COUNT)));
             }
         }
     }
@@ -153,7 +187,11 @@ final class CutTraffic implements AutoCloseable {
     private void deleteUser() {
         long batch = deletionCount.get();
         if (batch < batchCount.get()) {
-            var request = DeleteRowsRequest.newBuilder().setBatchId("deletion-" + batch).setFeature("user").addIds(batch * BATCH_SIZE).build();
+            var request = DeleteRowsRequest.newBuilder()
+                    .setBatchId("deletion-" + batch)
+                    .setFeature("user")
+                    .addIds(batch * BATCH_SIZE)
+                    .build();
             retryCall(() -> client.deleteRows(request));
             deletionCount.incrementAndGet();
         }
@@ -164,7 +202,9 @@ final class CutTraffic implements AutoCloseable {
     }
 
     private static List<Long> listBatchIds(long batch) {
-        return LongStream.range(batch * BATCH_SIZE, (batch + 1) * BATCH_SIZE).boxed().toList();
+        return LongStream.range(batch * BATCH_SIZE, (batch + 1) * BATCH_SIZE)
+                .boxed()
+                .toList();
     }
 
     private static long encodeRecordId(int partition, long offset) {

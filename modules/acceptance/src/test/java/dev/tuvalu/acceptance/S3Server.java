@@ -1,22 +1,24 @@
 package dev.tuvalu.acceptance;
 
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.io.IOException;
-import dev.tuvalu.cli.local.PortRanges;
-import java.nio.file.Files;
-import java.util.Map;
-import java.time.Duration;
-import java.net.URI;
-import java.util.List;
 import static org.awaitility.Awaitility.await;
-import software.amazon.awssdk.services.s3.S3Client;
+
+import dev.tuvalu.cli.local.PortRanges;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.services.s3.S3Client;
+
 /** SeaweedFS on loopback, with one bucket and one pair of keys. The calling test is skipped if it is not installed. */
 final class S3Server implements AutoCloseable {
     static final String BUCKET = "backups";
@@ -36,22 +38,46 @@ final class S3Server implements AutoCloseable {
                 {"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
                   "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
                 """.formatted(ACCESS_KEY, SECRET_KEY));
-        var command = new ArrayList<>(List.of("weed", "server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=256",
-                "-volume.max=32", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock", "-s3", "-s3.config=s3.json", "-s3.localSocket=s3.sock", "-s3.port.iceberg=0"));
+        var command = new ArrayList<>(List.of(
+                "weed",
+                "server",
+                "-dir=.",
+                "-ip=127.0.0.1",
+                "-master.telemetry=false",
+                "-master.volumeSizeLimitMB=256",
+                "-volume.max=32",
+                "-volume.minFreeSpace=0",
+                "-filer.localSocket=filer.sock",
+                "-s3",
+                "-s3.config=s3.json",
+                "-s3.localSocket=s3.sock",
+                "-s3.port.iceberg=0"));
         for (String service : List.of("s3", "master", "volume", "filer")) {
             command.add("-%s.port=%d".formatted(service, port++));
             command.add("-%s.port.grpc=%d".formatted(service, port++));
         }
-        process = new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).redirectOutput(directory.resolve("weed.log").toFile()).start();
+        process = new ProcessBuilder(command)
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("weed.log").toFile())
+                .start();
         Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
-        client = S3Client.builder().httpClientBuilder(UrlConnectionHttpClient.builder()).endpointOverride(URI.create(endpoint)).forcePathStyle(true)
-                .region(Region.of(REGION)).credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(ACCESS_KEY, SECRET_KEY)))
-                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED).build();
+        client = S3Client.builder()
+                .httpClientBuilder(UrlConnectionHttpClient.builder())
+                .endpointOverride(URI.create(endpoint))
+                .forcePathStyle(true)
+                .region(Region.of(REGION))
+                .credentialsProvider(
+                        StaticCredentialsProvider.create(AwsBasicCredentials.create(ACCESS_KEY, SECRET_KEY)))
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .build();
         await().atMost(Duration.ofMinutes(2)).ignoreExceptions().until(() -> {
             if (client.listBuckets().buckets().isEmpty()) {
                 client.createBucket(request -> request.bucket(BUCKET));
             }
-            return client.putObject(request -> request.bucket(BUCKET).key("ready"), RequestBody.fromBytes(new byte[1 << 16])) != null;
+            return client.putObject(
+                            request -> request.bucket(BUCKET).key("ready"), RequestBody.fromBytes(new byte[1 << 16]))
+                    != null;
         });
     }
 
@@ -70,16 +96,29 @@ final class S3Server implements AutoCloseable {
     /** Gives a command the endpoint, the region and the keys, and no other setting of AWS. */
     ProcessBuilder configureCommand(ProcessBuilder command) {
         command.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
-        command.environment().putAll(Map.of("AWS_ENDPOINT_URL", endpoint, "AWS_REGION", REGION, "AWS_ACCESS_KEY_ID", ACCESS_KEY, "AWS_SECRET_ACCESS_KEY", SECRET_KEY));
+        command.environment()
+                .putAll(Map.of(
+                        "AWS_ENDPOINT_URL",
+                        endpoint,
+                        "AWS_REGION",
+                        REGION,
+                        "AWS_ACCESS_KEY_ID",
+                        ACCESS_KEY,
+                        "AWS_SECRET_ACCESS_KEY",
+                        SECRET_KEY));
         return command;
     }
 
     List<String> listFiles(String prefix) {
-        return client.listObjectsV2(request -> request.bucket(BUCKET).prefix(prefix + "/")).contents().stream().map(object -> object.key().substring(prefix.length() + 1)).toList();
+        return client.listObjectsV2(request -> request.bucket(BUCKET).prefix(prefix + "/")).contents().stream()
+                .map(object -> object.key().substring(prefix.length() + 1))
+                .toList();
     }
 
     int countUploads() {
-        return client.listMultipartUploads(request -> request.bucket(BUCKET)).uploads().size();
+        return client.listMultipartUploads(request -> request.bucket(BUCKET))
+                .uploads()
+                .size();
     }
 
     @Override

@@ -1,22 +1,24 @@
 package dev.tuvalu.acceptance;
 
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.BeforeAll;
-import dev.tuvalu.snapshot.store.SnapshotStore;
-import org.junit.jupiter.api.Test;
-import dev.tuvalu.snapshot.Snapshot;
-import dev.tuvalu.snapshot.store.S3Settings;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.AutoClose;
-import java.nio.file.Path;
-import java.io.IOException;
-import org.junit.jupiter.api.Timeout;
-import java.util.Arrays;
-import org.junit.jupiter.api.io.CleanupMode;
-import dev.tuvalu.snapshot.store.S3Store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tuvalu.snapshot.Snapshot;
+import dev.tuvalu.snapshot.store.S3Settings;
+import dev.tuvalu.snapshot.store.S3Store;
+import dev.tuvalu.snapshot.store.SnapshotStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.SetSystemProperty;
+
 /** The objects of a snapshot on a real S3 server, through failed and concurrent writers. */
 @Timeout(300)
 @SetSystemProperty(key = "aws.accessKeyId", value = S3Server.ACCESS_KEY)
@@ -39,16 +41,20 @@ class S3StoreIT {
     @Test
     void storesLargeAndEmptyFilesAndNeverOverwritesACompleteSnapshot() throws IOException {
         try (SnapshotStore store = openStore("complete/")) {
-            try (SnapshotStore.Draft draft = store.beginSnapshot(); SnapshotStore.Spool spool = draft.createSpool()) {
+            try (SnapshotStore.Draft draft = store.beginSnapshot();
+                    SnapshotStore.Spool spool = draft.createSpool()) {
                 spool.writeContent(output -> output.write(LARGE_CONTENT));
                 draft.writeFile("shard-0.bin", output -> spool.openContent().transferTo(output));
                 draft.writeFile("sources.txtpb", _ -> {});
                 draft.commitSnapshot(CHECKSUMS);
             }
 
-            assertThatThrownBy(store::beginSnapshot).hasMessage("s3://backups/complete is not empty; expected a new prefix for each snapshot");
-            assertThat(server.listFiles("complete")).containsExactlyInAnyOrder("SHA256SUMS", "shard-0.bin", "sources.txtpb");
-            assertThat(Arrays.equals(store.openFile("shard-0.bin").readAllBytes(), LARGE_CONTENT)).isTrue();
+            assertThatThrownBy(store::beginSnapshot)
+                    .hasMessage("s3://backups/complete is not empty; expected a new prefix for each snapshot");
+            assertThat(server.listFiles("complete"))
+                    .containsExactlyInAnyOrder("SHA256SUMS", "shard-0.bin", "sources.txtpb");
+            assertThat(Arrays.equals(store.openFile("shard-0.bin").readAllBytes(), LARGE_CONTENT))
+                    .isTrue();
             assertThat(store.openFile("sources.txtpb")).isEmpty();
         }
     }
@@ -59,10 +65,11 @@ class S3StoreIT {
             try (SnapshotStore.Draft draft = store.beginSnapshot()) {
                 draft.writeFile("shard-0.bin", _ -> {});
                 assertThatThrownBy(() -> draft.writeFile("shard-1.bin", output -> {
-                    output.write(LARGE_CONTENT);
-                    assertThat(server.countUploads()).isOne();
-                    throw new IOException("failed");
-                })).hasMessage("failed");
+                            output.write(LARGE_CONTENT);
+                            assertThat(server.countUploads()).isOne();
+                            throw new IOException("failed");
+                        }))
+                        .hasMessage("failed");
             }
 
             assertThat(server.countUploads()).isZero();
@@ -73,14 +80,18 @@ class S3StoreIT {
 
     @Test
     void laterWriterRemovesTheFilesAndUploadsOfAnEarlierOneWhichThenFails() throws IOException {
-        try (SnapshotStore store = openStore("concurrent"); SnapshotStore.Draft earlier = store.beginSnapshot()) {
+        try (SnapshotStore store = openStore("concurrent");
+                SnapshotStore.Draft earlier = store.beginSnapshot()) {
             earlier.writeFile("shard-0.bin", _ -> {});
-            server.getClient().createMultipartUpload(request -> request.bucket(S3Server.BUCKET).key("concurrent/shard-1.bin"));
+            server.getClient()
+                    .createMultipartUpload(
+                            request -> request.bucket(S3Server.BUCKET).key("concurrent/shard-1.bin"));
 
             try (SnapshotStore.Draft later = store.beginSnapshot()) {
                 assertThat(server.countUploads()).isZero();
                 later.writeFile("shard-0.bin", output -> output.write(7));
-                assertThatThrownBy(() -> earlier.writeFile("shard-0.bin", output -> output.write(LARGE_CONTENT))).hasMessageContaining("Another process");
+                assertThatThrownBy(() -> earlier.writeFile("shard-0.bin", output -> output.write(LARGE_CONTENT)))
+                        .hasMessageContaining("Another process");
                 assertThatThrownBy(() -> earlier.commitSnapshot(CHECKSUMS)).hasMessageContaining("Another process");
                 later.commitSnapshot(CHECKSUMS);
             }
@@ -92,9 +103,12 @@ class S3StoreIT {
     @Test
     void namesAMissingBucketAndAWrongKey() throws IOException {
         try (var store = new S3Store("s3://absent/a", createSettings())) {
-            assertThatThrownBy(() -> Snapshot.openSnapshot(store)).isInstanceOf(IOException.class).hasMessageContainingAll("s3://absent/a", "bucket");
+            assertThatThrownBy(() -> Snapshot.openSnapshot(store))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContainingAll("s3://absent/a", "bucket");
         }
-        ProcessBuilder restore = server.configureCommand(CommandResult.prepareTuvalu("restore", S3Server.formatLocation("a"), "--dir=absent"));
+        ProcessBuilder restore = server.configureCommand(
+                CommandResult.prepareTuvalu("restore", S3Server.formatLocation("a"), "--dir=absent"));
         restore.environment().put("AWS_SECRET_ACCESS_KEY", "wrong");
         CommandResult.runProcess(restore).assertFailure("s3://backups/a", "signature");
     }

@@ -1,17 +1,14 @@
 package dev.tuvalu.cli;
 
 import com.google.common.io.Closer;
-import dev.tuvalu.snapshot.store.SnapshotStore;
-import com.google.common.collect.Lists;
 import dev.tuvalu.snapshot.ModelLifecycle;
 import dev.tuvalu.snapshot.ModelRestorer;
 import dev.tuvalu.snapshot.Snapshot;
 import dev.tuvalu.snapshot.SnapshotFiles;
 import dev.tuvalu.snapshot.SnapshotSources;
-import dev.tuvalu.snapshot.store.DirectoryStore;
+import dev.tuvalu.snapshot.store.SnapshotStore;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,10 +20,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "restore", description = "Replaces the model of a running cluster with a snapshot.")
 final class RestoreCommand extends Subcommand {
-    @Parameters(paramLabel = "SOURCE", description = "The output of \"tuvalu snapshot\": a directory, or s3://BUCKET/PREFIX.")
+    @Parameters(
+            paramLabel = "SOURCE",
+            description = "The output of \"tuvalu snapshot\": a directory, or s3://BUCKET/PREFIX.")
     private String location = "";
 
-@Option(
+    @Option(
             names = "--allow-eviction",
             description = "Restores more rows than the cluster holds; idle ones are evicted.")
     private boolean allowEviction;
@@ -51,8 +50,8 @@ final class RestoreCommand extends Subcommand {
     @Mixin
     private final StoreOptions stores = new StoreOptions();
 
-@Mixin
-private final ClusterOptions cluster = new ClusterOptions();
+    @Mixin
+    private final ClusterOptions cluster = new ClusterOptions();
 
     @Mixin
     private final TimeoutOption timeout = new TimeoutOption();
@@ -60,7 +59,12 @@ private final ClusterOptions cluster = new ClusterOptions();
     @Override
     public Integer call() throws IOException {
         try (var closer = Closer.create()) {
-            restoreSnapshot(closer.register(stores.openStore(location)), deletionLocations.stream().map(stores::openStore).map(closer::register).toList());
+            restoreSnapshot(
+                    closer.register(stores.openStore(location)),
+                    deletionLocations.stream()
+                            .map(stores::openStore)
+                            .map(closer::register)
+                            .toList());
         }
         return ExitCode.OK;
     }
@@ -68,7 +72,7 @@ private final ClusterOptions cluster = new ClusterOptions();
     private void restoreSnapshot(SnapshotStore store, List<SnapshotStore> deletionStores) throws IOException {
         Snapshot snapshot = Snapshot.openSnapshot(store);
         List<ModelLifecycle> otherClusters = SnapshotFiles.readLaterLifecycles(snapshot, deletionStores);
-var options = new ModelRestorer.Options(allowEviction, allowUnrecordedDeletions, rewindSources, otherClusters);
+        var options = new ModelRestorer.Options(allowEviction, allowUnrecordedDeletions, rewindSources, otherClusters);
         try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout())) {
             printResult(new ModelRestorer(model, snapshot, options, new SecureRandom()).restoreModel());
             snapshot.getSources().ifPresent(this::printOverlap);
@@ -78,7 +82,7 @@ var options = new ModelRestorer.Options(allowEviction, allowUnrecordedDeletions,
                             () -> getOutput()
                                     .println(
                                             "The snapshot has format version 1, whose release recorded no deletions. Repeat those between the snapshot and the upgrade."));
-}
+        }
     }
 
     private void printOverlap(SnapshotSources sources) {

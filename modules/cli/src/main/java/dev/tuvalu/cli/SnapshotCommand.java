@@ -1,10 +1,8 @@
 package dev.tuvalu.cli;
 
-import dev.tuvalu.snapshot.store.SnapshotStore;
 import dev.tuvalu.snapshot.SnapshotWriter;
-import dev.tuvalu.snapshot.store.DirectoryStore;
+import dev.tuvalu.snapshot.store.SnapshotStore;
 import java.io.IOException;
-import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -24,8 +22,8 @@ final class SnapshotCommand extends Subcommand {
     @Mixin
     private final StoreOptions stores = new StoreOptions();
 
-@Mixin
-private final ClusterOptions cluster = new ClusterOptions();
+    @Mixin
+    private final ClusterOptions cluster = new ClusterOptions();
 
     @Mixin
     private final TimeoutOption timeout = new TimeoutOption();
@@ -33,8 +31,8 @@ private final ClusterOptions cluster = new ClusterOptions();
     @Override
     public Integer call() throws IOException {
         try (SnapshotStore store = stores.openStore(location);
-var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout())) {
-            
+                var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout())) {
+
             if (deletionsOnly) {
                 SnapshotWriter.writeDeletions(store, model);
                 getOutput().printf("The record of deletions is in %s.%n", store);

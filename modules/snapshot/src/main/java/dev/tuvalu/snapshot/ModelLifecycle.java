@@ -21,7 +21,12 @@ public record ModelLifecycle(List<ShardLifecycle> shards) {
     /** Keeps each shard's latest and truncated timestamps. A full record takes about 50 MB. */
     ModelLifecycle removeDeletions() {
         return new ModelLifecycle(shards.stream()
-                .map(shard -> shard.toBuilder().setDeletions(shard.getDeletions().toBuilder().clearDigests().clearTimestamps().clearTimestampLeads()).build())
+                .map(shard -> shard.toBuilder()
+                        .setDeletions(shard.getDeletions().toBuilder()
+                                .clearDigests()
+                                .clearTimestamps()
+                                .clearTimestampLeads())
+                        .build())
                 .toList());
     }
 

@@ -91,8 +91,7 @@ public final class ModelRestorer {
         this.writers = IntStream.rangeClosed(0, plan.getTargetSchema().getDenseShard())
                 .mapToObj(shard -> new ShardWriter(cluster, shard, restoreId))
                 .toList();
-        this.deletions = new RestoreDeletions(
-                snapshot, options.otherClusters(), options.allowUnrecordedDeletions());
+        this.deletions = new RestoreDeletions(snapshot, options.otherClusters(), options.allowUnrecordedDeletions());
     }
 
     /** The message of a failure says whether the model has changed. */

@@ -17,8 +17,10 @@ record RestoreDeletions(Snapshot snapshot, List<ModelLifecycle> otherClusters, b
     DeletionSet selectLaterDeletions(ModelLifecycle cluster) {
         checkCompleteness(cluster);
         DeletionSet earlier = snapshot.getDeletions();
-        return mergeWithOtherClusters(cluster.selectDeletionsMissingFrom(earlier).collectDeletions(), earlier)
-                .selectAfter(Math.min(earlier.getTruncatedTimestamp(), snapshot.getLifecycle().getCommonTimestamp()));
+        return mergeWithOtherClusters(
+                        cluster.selectDeletionsMissingFrom(earlier).collectDeletions(), earlier)
+                .selectAfter(Math.min(
+                        earlier.getTruncatedTimestamp(), snapshot.getLifecycle().getCommonTimestamp()));
     }
 
     void checkCompleteness(ModelLifecycle cluster) {
@@ -42,6 +44,8 @@ record RestoreDeletions(Snapshot snapshot, List<ModelLifecycle> otherClusters, b
 
     /** Adds the other clusters' deletions that {@code known} lacks. */
     private DeletionSet mergeWithOtherClusters(DeletionSet deletions, DeletionSet known) {
-        return otherClusters.stream().map(other -> other.selectDeletionsMissingFrom(known).collectDeletions()).reduce(deletions, DeletionSet::mergeWith);
+        return otherClusters.stream()
+                .map(other -> other.selectDeletionsMissingFrom(known).collectDeletions())
+                .reduce(deletions, DeletionSet::mergeWith);
     }
 }

@@ -1,12 +1,12 @@
 package dev.tuvalu.snapshot;
 
-import dev.tuvalu.core.data.DeletionSet;
 import static java.util.Objects.requireNonNull;
 
 import com.typesafe.config.Config;
 import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.SnapshotOrigin;
+import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.dataset.Progress;
 import dev.tuvalu.snapshot.store.SnapshotStore;
@@ -23,7 +23,7 @@ public final class Snapshot {
 
     private final SnapshotFiles files;
     private final ModelLifecycle lifecycle;
-private final DeletionSet deletions;
+    private final DeletionSet deletions;
     private final Optional<SnapshotSources> sources;
     private final Config manifest;
     private final Config modelConfig;
@@ -37,8 +37,8 @@ private final DeletionSet deletions;
             throw new IOException(store + " was written with --deletions-only, and holds no model");
         }
         ModelLifecycle stored = files.readLifecycle();
-this.lifecycle = stored.removeDeletions();
-this.deletions = stored.collectDeletions();
+        this.lifecycle = stored.removeDeletions();
+        this.deletions = stored.collectDeletions();
         this.sources = SnapshotSources.readSources(files);
         this.modelConfig = SnapshotFormat.parseModelConfig(
                 files.readFile(SnapshotFormat.CONFIG_FILE).toStringUtf8());

@@ -55,7 +55,9 @@ public final class SnapshotFiles {
                     !lifecycle.shards().isEmpty(),
                     "--deletions-from is %s, whose format version 1 has no record of deletions",
                     store);
-            lifecycles.add(lifecycle.selectDeletionsMissingFrom(snapshot.getDeletions()).selectDeletionsMissingFrom(added));
+            lifecycles.add(lifecycle
+                    .selectDeletionsMissingFrom(snapshot.getDeletions())
+                    .selectDeletionsMissingFrom(added));
             added = added.mergeWith(lifecycles.getLast().collectDeletions());
         }
         return lifecycles;

@@ -1,6 +1,5 @@
 package dev.tuvalu.table;
 
-import dev.tuvalu.table.ReadViewPublisher.ReadView;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 

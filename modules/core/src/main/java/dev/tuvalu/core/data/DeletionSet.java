@@ -129,7 +129,12 @@ public final class DeletionSet {
     public DeletionSet mergeWith(DeletionSet other) {
         if (getSize() == 0 || other.getSize() == 0) {
             DeletionSet entries = getSize() == 0 ? other : this;
-            return new DeletionSet(entries.digests, entries.timestamps, entries.callTimes, Math.max(latestTimestamp, other.latestTimestamp), Math.max(truncatedTimestamp, other.truncatedTimestamp));
+            return new DeletionSet(
+                    entries.digests,
+                    entries.timestamps,
+                    entries.callTimes,
+                    Math.max(latestTimestamp, other.latestTimestamp),
+                    Math.max(truncatedTimestamp, other.truncatedTimestamp));
         }
         var mergedDigests = new long[getSize() + other.getSize() - countCommonDigests(other)];
         var mergedTimestamps = new long[mergedDigests.length];
@@ -150,7 +155,9 @@ public final class DeletionSet {
             }
         }
         return new DeletionSet(
-                mergedDigests, mergedTimestamps, mergedCallTimes,
+                mergedDigests,
+                mergedTimestamps,
+                mergedCallTimes,
                 Math.max(latestTimestamp, other.latestTimestamp),
                 Math.max(truncatedTimestamp, other.truncatedTimestamp));
     }

@@ -1,11 +1,12 @@
 package dev.tuvalu.snapshot.store;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import org.apache.commons.io.function.IOFunction;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import org.apache.commons.io.function.IOFunction;
-import java.io.EOFException;
+
 /** Reads one object, and continues at the same offset after a broken connection. A restore keeps it open for minutes. */
 final class ResumingInputStream extends InputStream {
     private static final int MAX_FAILURES_WITHOUT_PROGRESS = 3;

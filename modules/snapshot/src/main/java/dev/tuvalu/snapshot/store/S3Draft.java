@@ -1,19 +1,21 @@
 package dev.tuvalu.snapshot.store;
 
-import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.UUID;
-import java.nio.file.NoSuchFileException;
-import java.util.regex.Pattern;
 import java.io.InterruptedIOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import org.apache.commons.io.function.Uncheck;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
-import org.apache.commons.io.function.Uncheck;
+
 /**
  * An unfinished snapshot in S3, which has no locks. The marker object holds the ID of the latest writer, which removes what earlier ones
  * have left. No object is ever overwritten, so two writers cannot mix their files.
@@ -62,10 +64,15 @@ final class S3Draft implements SnapshotStore.Draft {
     static S3Draft beginDraft(S3Store store) throws IOException {
         var draft = new S3Draft(store);
         List<String> names = draft.listFiles();
-        boolean isUsed = names.contains(SnapshotStore.CHECKSUM_FILE) || !(names.isEmpty() || names.contains(SnapshotStore.PARTIAL_MARKER_FILE));
+        boolean isUsed = names.contains(SnapshotStore.CHECKSUM_FILE)
+                || !(names.isEmpty() || names.contains(SnapshotStore.PARTIAL_MARKER_FILE));
         if (!isUsed) {
-            store.callService(SnapshotStore.PARTIAL_MARKER_FILE, client -> client.putObject(
-                    request -> request.bucket(store.getBucket()).key(store.getKey(SnapshotStore.PARTIAL_MARKER_FILE)), RequestBody.fromString(draft.writerId)));
+            store.callService(
+                    SnapshotStore.PARTIAL_MARKER_FILE,
+                    client -> client.putObject(
+                            request -> request.bucket(store.getBucket())
+                                    .key(store.getKey(SnapshotStore.PARTIAL_MARKER_FILE)),
+                            RequestBody.fromString(draft.writerId)));
         }
         if (isUsed || draft.listFiles().contains(SnapshotStore.CHECKSUM_FILE)) {
             throw new IOException(store + " is not empty; expected a new prefix for each snapshot");
@@ -92,7 +99,8 @@ final class S3Draft implements SnapshotStore.Draft {
 
     @Override
     public SnapshotStore.Spool createLocalSpool() throws IOException {
-        return new LocalSpool(Path.of(Objects.requireNonNullElse(System.getenv("TMPDIR"), System.getProperty("java.io.tmpdir"))));
+        return new LocalSpool(
+                Path.of(Objects.requireNonNullElse(System.getenv("TMPDIR"), System.getProperty("java.io.tmpdir"))));
     }
 
     @Override
@@ -135,7 +143,14 @@ final class S3Draft implements SnapshotStore.Draft {
     }
 
     private void removeFiles() throws IOException {
-        List<MultipartUpload> uploads = store.callService("", client -> client.listMultipartUploadsPaginator(request -> request.bucket(store.getBucket()).prefix(store.getKey(""))).uploads().stream().toList());
+        List<MultipartUpload> uploads = store.callService(
+                "",
+                client -> client
+                        .listMultipartUploadsPaginator(
+                                request -> request.bucket(store.getBucket()).prefix(store.getKey("")))
+                        .uploads()
+                        .stream()
+                        .toList());
         for (MultipartUpload upload : uploads) {
             if (OWN_FILE.matcher(getName(upload.key())).matches()) {
                 S3Upload.abortUpload(store, getName(upload.key()), upload.uploadId());
@@ -158,8 +173,17 @@ final class S3Draft implements SnapshotStore.Draft {
 
     /** Omits nested prefixes, and the empty object with which some tools represent a directory. */
     private List<String> listFiles() throws IOException {
-        return store.callService("", client -> client.listObjectsV2Paginator(request -> request.bucket(store.getBucket()).prefix(store.getKey("")).delimiter("/"))
-                .contents().stream().map(object -> getName(object.key())).filter(name -> !name.isEmpty()).toList());
+        return store.callService(
+                "",
+                client -> client
+                        .listObjectsV2Paginator(request -> request.bucket(store.getBucket())
+                                .prefix(store.getKey(""))
+                                .delimiter("/"))
+                        .contents()
+                        .stream()
+                        .map(object -> getName(object.key()))
+                        .filter(name -> !name.isEmpty())
+                        .toList());
     }
 
     private String getName(String key) {
@@ -167,6 +191,9 @@ final class S3Draft implements SnapshotStore.Draft {
     }
 
     private void deleteFile(String name) throws IOException {
-        store.callService(name, client -> client.deleteObject(request -> request.bucket(store.getBucket()).key(store.getKey(name))));
+        store.callService(
+                name,
+                client -> client.deleteObject(
+                        request -> request.bucket(store.getBucket()).key(store.getKey(name))));
     }
 }

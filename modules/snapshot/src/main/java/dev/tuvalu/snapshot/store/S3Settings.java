@@ -1,22 +1,24 @@
 package dev.tuvalu.snapshot.store;
 
-import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
-import java.net.URI;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import java.net.URI;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
-import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
-import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
 /**
  * How to reach an S3 service. Keys come from the AWS SDK's system properties, environment variables or profile, or from a container's credentials endpoint.
  *
@@ -46,12 +48,17 @@ public record S3Settings(String endpoint, String region, boolean usesInstanceRol
                 .httpClientBuilder(UrlConnectionHttpClient.builder())
                 .region(resolveRegion())
                 .credentialsProvider(credentials)
-                .overrideConfiguration(overrides -> overrides.retryStrategy(retries -> retries.maxAttempts(MAX_ATTEMPTS)))
-                // Some services refuse the SDK's default checksums. Each upload has an MD5, and the snapshot its SHA-256.
+                .overrideConfiguration(
+                        overrides -> overrides.retryStrategy(retries -> retries.maxAttempts(MAX_ATTEMPTS)))
+                // Some services refuse the SDK's default checksums. Each upload has an MD5, and the snapshot its
+                // SHA-256.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
         if (!endpoint.isEmpty()) {
-            checkArgument(endpoint.matches("https?://[^/\\s]+(/\\S*)?"), "--s3-endpoint is \"%s\"; expected a URL such as https://s3.example.com", endpoint);
+            checkArgument(
+                    endpoint.matches("https?://[^/\\s]+(/\\S*)?"),
+                    "--s3-endpoint is \"%s\"; expected a URL such as https://s3.example.com",
+                    endpoint);
             builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true);
         }
         return builder.build();
@@ -60,7 +67,11 @@ public record S3Settings(String endpoint, String region, boolean usesInstanceRol
     private AwsCredentialsProvider createCredentials() {
         return usesInstanceRole
                 ? InstanceProfileCredentialsProvider.create()
-                : AwsCredentialsProviderChain.of(SystemPropertyCredentialsProvider.create(),EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create(), ContainerCredentialsProvider.builder().build());
+                : AwsCredentialsProviderChain.of(
+                        SystemPropertyCredentialsProvider.create(),
+                        EnvironmentVariableCredentialsProvider.create(),
+                        ProfileCredentialsProvider.create(),
+                        ContainerCredentialsProvider.builder().build());
     }
 
     private Region resolveRegion() {

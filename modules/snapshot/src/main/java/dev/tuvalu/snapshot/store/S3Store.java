@@ -1,19 +1,21 @@
 package dev.tuvalu.snapshot.store;
 
-import java.util.function.Function;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.regex.Pattern;
-import java.nio.file.NoSuchFileException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.nio.file.NoSuchFileException;
+import java.util.function.Function;
 import java.util.regex.Matcher;
-import static com.google.common.base.Preconditions.checkArgument;
+import java.util.regex.Pattern;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import java.net.HttpURLConnection;
-import com.google.common.base.CharMatcher;
+
 /** A snapshot whose files are the objects directly below one prefix of a bucket. */
 public final class S3Store implements SnapshotStore {
     public static final String SCHEME = "s3://";
@@ -37,8 +39,11 @@ public final class S3Store implements SnapshotStore {
 
     @Override
     public InputStream openFile(String name) throws IOException {
-        return new ResumingInputStream(offset -> callService(name, _ -> client.getObject(request -> request.bucket(bucket).key(getKey(name))
-                .range(offset == 0 ? null : "bytes=%d-".formatted(offset)))));
+        return new ResumingInputStream(offset -> callService(
+                name,
+                _ -> client.getObject(request -> request.bucket(bucket)
+                        .key(getKey(name))
+                        .range(offset == 0 ? null : "bytes=%d-".formatted(offset)))));
     }
 
     @Override

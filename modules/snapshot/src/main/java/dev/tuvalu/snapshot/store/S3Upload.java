@@ -1,16 +1,17 @@
 package dev.tuvalu.snapshot.store;
 
 import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
-import java.util.List;
-import java.io.OutputStream;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.lang.foreign.Arena;
 import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
-import com.google.common.io.BaseEncoding;
+
 /** Writes one object that must not exist yet, in parts unless it is small. Closing it before its end aborts it. Confined to one thread. */
 final class S3Upload extends OutputStream {
     private static final int MIN_PART_BYTES = 8 << 20;
@@ -53,13 +54,24 @@ final class S3Upload extends OutputStream {
     void finishUpload() throws IOException {
         if (uploadId.isEmpty()) {
             buffer.flip();
-            store.callService(name, client -> client.putObject(
-                    request -> request.bucket(store.getBucket()).key(store.getKey(name)).contentMD5(computeMd5()).ifNoneMatch("*"), createBody()));
+            store.callService(
+                    name,
+                    client -> client.putObject(
+                            request -> request.bucket(store.getBucket())
+                                    .key(store.getKey(name))
+                                    .contentMD5(computeMd5())
+                                    .ifNoneMatch("*"),
+                            createBody()));
             return;
         }
         uploadPart();
-        store.callService(name, client -> client.completeMultipartUpload(request -> request.bucket(store.getBucket()).key(store.getKey(name))
-                .uploadId(uploadId).multipartUpload(upload -> upload.parts(parts)).ifNoneMatch("*")));
+        store.callService(
+                name,
+                client -> client.completeMultipartUpload(request -> request.bucket(store.getBucket())
+                        .key(store.getKey(name))
+                        .uploadId(uploadId)
+                        .multipartUpload(upload -> upload.parts(parts))
+                        .ifNoneMatch("*")));
         uploadId = "";
     }
 
@@ -72,17 +84,34 @@ final class S3Upload extends OutputStream {
     }
 
     static void abortUpload(S3Store store, String name, String uploadId) throws IOException {
-        store.callService(name, client -> client.abortMultipartUpload(request -> request.bucket(store.getBucket()).key(store.getKey(name)).uploadId(uploadId)));
+        store.callService(
+                name,
+                client -> client.abortMultipartUpload(request -> request.bucket(store.getBucket())
+                        .key(store.getKey(name))
+                        .uploadId(uploadId)));
     }
 
+    @SuppressWarnings("MustBeClosedChecker") // The stream closes its current arena.
     private void uploadPart() throws IOException {
         if (uploadId.isEmpty()) {
-            uploadId = store.callService(name, client -> client.createMultipartUpload(request -> request.bucket(store.getBucket()).key(store.getKey(name)))).uploadId();
+            uploadId = store.callService(
+                            name,
+                            client -> client.createMultipartUpload(
+                                    request -> request.bucket(store.getBucket()).key(store.getKey(name))))
+                    .uploadId();
         }
         int partNumber = parts.size() + 1;
         buffer.flip();
-        String tag = store.callService(name, client -> client.uploadPart(request -> request.bucket(store.getBucket()).key(store.getKey(name))
-                .uploadId(uploadId).partNumber(partNumber).contentMD5(computeMd5()), createBody())).eTag();
+        String tag = store.callService(
+                        name,
+                        client -> client.uploadPart(
+                                request -> request.bucket(store.getBucket())
+                                        .key(store.getKey(name))
+                                        .uploadId(uploadId)
+                                        .partNumber(partNumber)
+                                        .contentMD5(computeMd5()),
+                                createBody()))
+                .eTag();
         parts.add(CompletedPart.builder().partNumber(partNumber).eTag(tag).build());
         buffer.clear();
         if (partNumber % PARTS_PER_DOUBLING == 0) {
@@ -94,11 +123,15 @@ final class S3Upload extends OutputStream {
     }
 
     private RequestBody createBody() {
-        return RequestBody.fromContentProvider(() -> new ByteBufferBackedInputStream(buffer.duplicate()), buffer.remaining(), "application/octet-stream");
+        return RequestBody.fromContentProvider(
+                () -> new ByteBufferBackedInputStream(buffer.duplicate()),
+                buffer.remaining(),
+                "application/octet-stream");
     }
 
     @SuppressWarnings("deprecation") // It detects damage in transit, and every S3 service supports it.
     private String computeMd5() {
-        return BaseEncoding.base64().encode(Hashing.md5().hashBytes(buffer.duplicate()).asBytes());
+        return BaseEncoding.base64()
+                .encode(Hashing.md5().hashBytes(buffer.duplicate()).asBytes());
     }
 }
