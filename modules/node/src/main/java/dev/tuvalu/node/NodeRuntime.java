@@ -22,7 +22,9 @@ import dev.tuvalu.node.warmup.WarmUp;
 import dev.tuvalu.storage.CoordinatorServer;
 import dev.tuvalu.storage.StorageClient;
 import dev.tuvalu.storage.StorageServer;
+import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.table.dormant.DormantDisk;
+import dev.tuvalu.table.memory.CacheLimits;
 import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.transport.NettyTransport;
 import dev.tuvalu.transport.ThreadEventLoop;
@@ -151,7 +153,7 @@ public final class NodeRuntime implements AutoCloseable {
         NodeServices services = switch (settings.role()) {
             case INGEST -> startIngest(assembler, connectStorage(cluster, metrics), warmUp);
             case TRAINER -> startTrainer(assembler, connectStorage(cluster, metrics), context, warmUp);
-            default -> startReplica(assembler, new TableMemory(openDisk(context)), warmUp, metrics);
+            default -> startReplica(assembler, createTableMemory(openDisk(context)), warmUp, metrics);
         };
         resources.addResource(QuorumWaitMonitor.start(assembler, transport, settings.coordinators()));
         var frontend = FrontendSettings.fromConfig(config, settings.listenHost(), settings.getPublicPort());
@@ -171,6 +173,11 @@ public final class NodeRuntime implements AutoCloseable {
         }
         Member member = cluster.getView().findMember(settings.name());
         return member == null || !member.getReady() ? "No placement lists this coordinator as ready yet" : "";
+    }
+
+    private TableMemory createTableMemory(DormantDisk disk) {
+        return new TableMemory(
+                disk, CacheLimits.createShared(TableSettings.fromConfig(config).maxMemoryBytes()));
     }
 
     private DormantDisk openDisk(NodeContext context) {
@@ -193,7 +200,7 @@ public final class NodeRuntime implements AutoCloseable {
             resources.addResource(new PeakFileSampler(context, storage, disk));
         }
         var isWarm = new AtomicBoolean();
-        NodeServices services = assembler.startTrainer(storage, new TableMemory(disk), isWarm::get);
+        NodeServices services = assembler.startTrainer(storage, createTableMemory(disk), isWarm::get);
         var _ = warmUp.compileTrainingPath(
                         () -> assembler.getCluster().getView().isWriterOrWorker(settings.name()))
                 .whenComplete((_, _) -> isWarm.set(true));

@@ -3,7 +3,6 @@ package dev.tuvalu.shard;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.proto.DormantImage;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -11,13 +10,17 @@ import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.log.CheckpointReader;
 import dev.tuvalu.log.CheckpointWriter;
 import dev.tuvalu.shard.proto.SegmentChunk;
+import dev.tuvalu.table.dormant.DormantImages;
 import dev.tuvalu.table.dormant.DormantTier;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
- * Writes and reads the chunks of a shard's checkpoint. A chunk has the memory of some segments. Their dormant rows are an
- * attachment, which is written again only when one of them has begun a new generation. Confined to the copy's loop.
+ * Writes and reads the chunks of a shard's checkpoint. A chunk has the memory of some segments, and their recent dormant
+ * rows. Their bases are an attachment, which is written again only when one of them has begun a new generation. Confined to the copy's loop.
  */
 public final class CheckpointChunks {
     /** A smaller attachment is rewritten for fewer changes, and a larger one saves ledgers. */
@@ -41,20 +44,30 @@ public final class CheckpointChunks {
     public CompletableFuture<WrittenChunk> writeChunk(CheckpointWriter writer, int firstSegment) {
         SegmentChunk chunk = exportChunk(firstSegment);
         long key = DormantChunks.computeAttachmentKey(chunk);
-        CompletableFuture<Integer> attachmentBytes = completedFuture(0);
-        if (chunk.getDormantCount() > 0 && !writer.retainAttachment(key)) {
-            attachmentBytes =
-                    futures.chainStage(dormant.addRows(chunk, Set.of(), /* withOptimizer= */ true), complete -> {
-                        ByteString rows =
-                                ByteString.copyFrom(Lists.transform(complete.getDormantList(), DormantImage::getRows));
-                        return futures.mapValue(writer.appendAttachment(key, rows), _ -> rows.size());
-                    });
-        }
-        return futures.chainStage(
-                attachmentBytes,
-                sizeBytes -> futures.mapValue(
-                        writer.append(chunk.toByteString()),
-                        _ -> new WrittenChunk(chunk.getSegmentsCount(), (long) chunk.getSerializedSize() + sizeBytes)));
+        boolean writesAttachment = chunk.getDormantCount() > 0 && !writer.retainAttachment(key);
+        Set<Long> retainedGenerations = chunk.getDormantList().stream()
+                .filter(image -> !writesAttachment && DormantImages.isBase(image))
+                .map(DormantImage::getGeneration)
+                .collect(Collectors.toSet());
+        return futures.chainStage(dormant.addRows(chunk, retainedGenerations, /* withOptimizer= */ true), complete -> {
+            SegmentChunk.Builder stored = complete.toBuilder();
+            List<ByteString> baseRows = new ArrayList<>();
+            for (DormantImage.Builder image : stored.getDormantBuilderList()) {
+                if (DormantImages.isBase(image)) {
+                    baseRows.add(image.getRows());
+                    image.clearRows();
+                }
+            }
+            ByteString attachment = ByteString.copyFrom(baseRows);
+            ByteString bytes = stored.build().toByteString();
+            CompletableFuture<?> attached =
+                    writesAttachment ? writer.appendAttachment(key, attachment) : completedFuture(true);
+            return futures.chainStage(
+                    attached,
+                    _ -> futures.mapValue(
+                            writer.append(bytes),
+                            _ -> new WrittenChunk(chunk.getSegmentsCount(), (long) bytes.size() + attachment.size())));
+        });
     }
 
     /** Returns the next chunk, ready for {@link ShardCopy#installSegments}. Reads its attachment only if a local file is lacking. */
@@ -89,14 +102,16 @@ public final class CheckpointChunks {
         return chunk.setFirstSegment(firstSegment).build();
     }
 
-    /** An attachment is the rows of the chunk's generations, one after another. */
+    /** An attachment is the rows of the chunk's bases, one after another. */
     public SegmentChunk splitRows(SegmentChunk chunk, ByteString rows) {
         int rowBytes = requireNonNull(copy.getDormantTier()).getShape().getRowBytes();
         SegmentChunk.Builder complete = chunk.toBuilder();
         int offset = 0;
         for (DormantImage.Builder image : complete.getDormantBuilderList()) {
-            image.setRows(rows.substring(offset, offset + image.getGenerationRowCount() * rowBytes));
-            offset += image.getRows().size();
+            if (DormantImages.isBase(image)) {
+                image.setRows(rows.substring(offset, offset + image.getGenerationRowCount() * rowBytes));
+                offset += image.getRows().size();
+            }
         }
         return complete.build();
     }

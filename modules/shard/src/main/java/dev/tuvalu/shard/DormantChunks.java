@@ -7,7 +7,7 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.proto.DormantImage;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.shard.proto.SegmentChunk;
-import dev.tuvalu.table.dormant.DormantSegment;
+import dev.tuvalu.table.dormant.DormantImages;
 import dev.tuvalu.table.dormant.DormantTier;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +21,7 @@ public record DormantChunks(ShardCopy copy) {
     /** Returns the generations for which this copy needs no rows. */
     public List<Long> listLocalGenerations(int firstSegment, int endSegment) {
         DormantTier tier = copy.getDormantTier();
-        return tier == null ? List.of() : tier.listLocalGenerations(firstSegment, endSegment);
+        return tier == null ? List.of() : tier.getImages().listLocalGenerations(firstSegment, endSegment);
     }
 
     /** Returns the end of the first segments whose rows, apart from {@code omittedGenerations}, reach {@code targetBytes}. */
@@ -32,10 +32,8 @@ public record DormantChunks(ShardCopy copy) {
         }
         int endSegment = firstSegment;
         for (long sizeBytes = 0; endSegment < maxEndSegment && sizeBytes < targetBytes; endSegment++) {
-            DormantSegment segment = tier.getSegment(endSegment);
-            if (!omittedGenerations.contains(segment.getGeneration())) {
-                sizeBytes += (long) segment.getRowCount() * tier.getShape().getRowBytes();
-            }
+            sizeBytes += (long) tier.getSegment(endSegment).countRows(omittedGenerations)
+                    * tier.getShape().getRowBytes();
         }
         return endSegment;
     }
@@ -58,7 +56,7 @@ public record DormantChunks(ShardCopy copy) {
         List<CompletableFuture<DormantImage>> images = chunk.getDormantList().stream()
                 .map(image -> omittedGenerations.contains(image.getGeneration())
                         ? completedFuture(image)
-                        : requireNonNull(copy.getDormantTier()).addRows(image, withOptimizer))
+                        : requireNonNull(copy.getDormantTier()).getImages().addRows(image, withOptimizer))
                 .toList();
         return LoopFutures.collectValues(images)
                 .thenApply(complete ->
@@ -69,14 +67,16 @@ public record DormantChunks(ShardCopy copy) {
     public CompletableFuture<SegmentChunk> stageRows(SegmentChunk chunk) {
         return CompletableFuture.allOf(chunk.getDormantList().stream()
                         .map(image -> requireNonNull(copy.getDormantTier(), "The copy has no disk")
+                                .getImages()
                                 .stageImage(image))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> chunk);
     }
 
-    /** Returns the key of the checkpoint attachment that has the chunk's dormant rows. Stored data depends on this function. */
+    /** Returns the key of the checkpoint attachment that has the rows of the chunk's bases. Stored data depends on this function. */
     public static long computeAttachmentKey(SegmentChunk chunk) {
         return chunk.getDormantList().stream()
+                        .filter(DormantImages::isBase)
                         .mapToLong(image -> KeyBatch.hashKey(image.getSegment(), image.getGeneration()))
                         .sum()
                 | 1;

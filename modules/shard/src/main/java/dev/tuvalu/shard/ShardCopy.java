@@ -3,7 +3,8 @@ package dev.tuvalu.shard;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.proto.DormantImage;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -16,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -222,7 +222,7 @@ public final class ShardCopy {
             chunk.addSegments(bytes);
             sizeBytes += bytes.size();
             if (tier != null) {
-                tier.exportImage(segment, withOptimizer).ifPresent(chunk::addDormant);
+                chunk.addAllDormant(tier.getImages().exportImages(segment, withOptimizer));
             }
         }
         if (firstSegment == 0 && withOptimizer && getState() instanceof SparseState sparse) {
@@ -241,12 +241,12 @@ public final class ShardCopy {
             sparse.getTable().recordDiskUse();
         }
         DormantTier tier = dormantTier;
-        Map<Integer, DormantImage> images = Maps.uniqueIndex(chunk.getDormantList(), DormantImage::getSegment);
+        ListMultimap<Integer, DormantImage> images = Multimaps.index(chunk.getDormantList(), DormantImage::getSegment);
         long oldestVersion = Long.MAX_VALUE;
         for (int index = 0; index < chunk.getSegmentsCount(); index++) {
             int segment = chunk.getFirstSegment() + index;
             if (tier != null) {
-                tier.importImage(segment, images.getOrDefault(segment, DormantImage.getDefaultInstance()));
+                tier.getImages().importImages(segment, images.get(segment));
             }
             target.importSegment(chunk.getSegments(index));
             oldestVersion = Math.min(oldestVersion, target.getSegmentVersion(segment));
@@ -331,7 +331,7 @@ public final class ShardCopy {
         }
         DormantTier tier = dormantTier;
         if (readView == null && tier != null) {
-            tier.deleteSpareFiles();
+            tier.getImages().deleteSpareFiles();
         }
         var watermarks = new long[lastStep.getWatermarksCount()];
         Arrays.setAll(watermarks, lastStep::getWatermarks);

@@ -70,7 +70,8 @@ public final class ShardStore {
         this.denseWindowBytes = Math.clamp(settings.windowBytes() / 8, 1, windowBytesPerShard);
         this.budget = new MemoryGuard.NodeBudget(memory, tableSettings.maxMemoryBytes(), this::sumFollowerBytes);
         this.copies = new AtomicReferenceArray<>(schema.shardCount() + 1);
-        memory.getDisk().ifPresent(disk -> DiskMeters.registerMeters(context.metrics(), disk, this::countDormantRows));
+        memory.getDisk()
+                .ifPresent(disk -> DiskMeters.registerMeters(context.metrics(), disk, memory, this::countDormantRows));
         Gauge.builder("tuvalu.table.memory.limit", budget::limitBytes)
                 .description("The value of table.max_memory, or the one derived from the machine")
                 .baseUnit("bytes")

@@ -3,6 +3,7 @@ package dev.tuvalu.simulation;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.table.dormant.DormantDisk;
+import dev.tuvalu.table.memory.CacheLimits;
 import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.testkit.SimulatedProcess;
 import dev.tuvalu.testkit.SimulatedRowFiles;
@@ -36,6 +37,9 @@ public final class SimulatedDisk {
     private Duration maxDelay = NORMAL_DELAY;
     private int pagesPerSecond;
 
+    /** About 250 rows, so that reads both hit and miss the cache. */
+    private long cacheBytes = 20_000;
+
     /** A simulated machine has no free space from which to derive {@code table.max_disk}. */
     public static boolean isEnabled(Config config) {
         return !config.getString("table.max_disk").equals("auto");
@@ -47,6 +51,11 @@ public final class SimulatedDisk {
 
     public void setMaxDelay(Duration maxDelay) {
         this.maxDelay = maxDelay;
+    }
+
+    /** Applies from the node's next start. */
+    public void setCacheBytes(long cacheBytes) {
+        this.cacheBytes = cacheBytes;
     }
 
     /** Makes the reads of rows wait in one queue, which is served at {@code pagesPerSecond}. Zero removes the limit of an idle disk. */
@@ -83,10 +92,12 @@ public final class SimulatedDisk {
         var readQueue = new ReadQueue(loop);
         Executor readExecutor = task -> (pagesPerSecond == 0 ? executor : readQueue).execute(task);
         try {
-            return new TableMemory(new DormantDisk(
-                    files,
-                    new DormantDisk.Threads(readExecutor, executor, executor, loop),
-                    new DormantDisk.Limits(config.getBytes("table.max_disk"), MAX_PENDING_BYTES)));
+            return new TableMemory(
+                    new DormantDisk(
+                            files,
+                            new DormantDisk.Threads(readExecutor, executor, executor, loop),
+                            new DormantDisk.Limits(config.getBytes("table.max_disk"), MAX_PENDING_BYTES)),
+                    CacheLimits.createFixed(cacheBytes));
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }

@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.math.Quantiles;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.RowsRequest;
@@ -19,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of dormant rows on disks with a limited read rate. No key is read twice, so no cache serves one. */
 class DiskOverloadTest {
@@ -52,6 +54,32 @@ class DiskOverloadTest {
         List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
 
         verifyGoodputAndRecovery(scenario, replicas, replicas.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3000, 6000})
+    void admittedRequestsKeepTheLatencyBoundAtTwiceTheRateOfTheDisks(int pagesPerSecond) {
+        Scenario scenario = startScenario(ClusterSpec.DEFAULT.withReplicas(2));
+        List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
+        replicas.forEach(node -> node.getDisk().limitReadRate(pagesPerSecond));
+        int keyCount = 20;
+        Duration interval = ofSeconds(keyCount).dividedBy(4L * pagesPerSecond);
+        long requestsPerSecond = ofSeconds(1).dividedBy(interval);
+        List<Long> latenciesNanos = new ArrayList<>();
+
+        for (int index = 0; index < 2 * requestsPerSecond; index++) {
+            long startNanos = scenario.simulator.getNanos();
+            CompletableFuture<RowsResponse> response = readNextKeys(scenario, replicas.get(index % 2), keyCount);
+            if (index >= requestsPerSecond) {
+                var _ = response.thenRun(() -> latenciesNanos.add(scenario.simulator.getNanos() - startNanos));
+            }
+            scenario.simulator.runFor(interval);
+        }
+        scenario.simulator.runFor(ofSeconds(1));
+
+        assertThat(latenciesNanos).hasSizeGreaterThan((int) (0.9 * requestsPerSecond / 2));
+        assertThat(Quantiles.percentiles().index(99).compute(latenciesNanos))
+                .isLessThan((double) ofMillis(50).toNanos());
     }
 
     @ParameterizedTest

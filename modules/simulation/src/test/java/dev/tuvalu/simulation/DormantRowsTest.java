@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,6 +161,34 @@ class DormantRowsTest {
                 .hasSize(1);
     }
 
+    @Test
+    void checkpointKeepsTheAttachmentsAfterADemotionAndRestoresTheRecentRows() {
+        Scenario scenario = startScenario("log.ledger_max_age=1s");
+        // Merges the levels of every segment.
+        scenario.cluster.awaitResult(
+                scenario.traffic.deleteRows(
+                        "user", LongStream.range(0, 40).boxed().toList()),
+                Scenario.TIMEOUT);
+        scenario.simulator.runFor(ofSeconds(10));
+        Set<Long> previousLedgers = listCheckpointLedgers(scenario);
+        long previousBytes = sumCounts(scenario, Role.TRAINER, "tuvalu.table.disk.written");
+
+        for (long firstId = ID_COUNT; firstId < ID_COUNT + 40; firstId += 10) {
+            scenario.trainRange(firstId, firstId + 10);
+        }
+        scenario.simulator.runFor(ofSeconds(10));
+
+        assertThat(sumCounts(scenario, Role.TRAINER, "tuvalu.table.disk.written"))
+                .isGreaterThan(previousBytes);
+        assertThat(Sets.intersection(previousLedgers, listCheckpointLedgers(scenario)))
+                .hasSize(2);
+        scenario.cluster
+                .listNodes()
+                .forEach(node -> node.getDisk().damageFiles(Damage.ERASE, scenario.simulator.getRandom()));
+        List.of(Role.TRAINER, Role.REPLICA).forEach(scenario::restartNodes);
+        scenario.verifyConvergence();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void ownerWithAFullOrStuckDiskLosesItsShards(boolean isFull) {
@@ -233,7 +262,12 @@ class DormantRowsTest {
         }
         scenario.simulator.runFor(ofSeconds(5));
 
-        assertThat(replica.getDisk().getFiles().listFiles()).hasSize(4);
+        // A name begins with the shard and the slot, of which each of the four segments has two.
+        assertThat(replica.getDisk().getFiles().listFiles().keySet())
+                .extracting(name -> name.substring(0, 3))
+                .doesNotHaveDuplicates()
+                .contains("0-0", "0-1", "1-0", "1-1")
+                .isSubsetOf("0-0", "0-1", "0-2", "0-3", "1-0", "1-1", "1-2", "1-3");
         assertThat(replica.getAdmin().getStatus().getTableBytes()).isLessThan(tableBytes * 5 / 4);
     }
 

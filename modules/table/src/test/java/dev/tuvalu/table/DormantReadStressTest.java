@@ -14,6 +14,7 @@ import dev.tuvalu.table.dormant.StoredRows;
 import dev.tuvalu.table.eviction.DormantInput;
 import dev.tuvalu.table.eviction.DormantLoader;
 import dev.tuvalu.table.eviction.RowLimit;
+import dev.tuvalu.table.memory.CacheLimits;
 import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.table.step.EncodedStep;
 import dev.tuvalu.table.step.StepEncoder;
@@ -205,10 +206,12 @@ class DormantReadStressTest {
                 .startProcess("node", ConfigFactory.load(), 1, _ -> {})
                 .getContext()
                 .controlLoop();
-        return new TableMemory(new DormantDisk(
-                new SimulatedRowFiles(),
-                new DormantDisk.Threads(Runnable::run, transfers, transfers, timers),
-                new DormantDisk.Limits(Long.MAX_VALUE, 64 << 10)));
+        return new TableMemory(
+                new DormantDisk(
+                        new SimulatedRowFiles(),
+                        new DormantDisk.Threads(Runnable::run, transfers, transfers, timers),
+                        new DormantDisk.Limits(Long.MAX_VALUE, 64 << 10)),
+                CacheLimits.createFixed(20_000));
     }
 
     private static void applyStep(ShardTable table, EncodedStep step) {

@@ -13,12 +13,14 @@ import dev.tuvalu.api.v1.RowValues;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.proto.DormantImage;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.storage.RowFiles;
 import dev.tuvalu.table.codec.UpdateEncoding;
 import dev.tuvalu.table.dormant.DormantDisk;
 import dev.tuvalu.table.dormant.DormantDisk.Limits;
 import dev.tuvalu.table.dormant.DormantDisk.Threads;
+import dev.tuvalu.table.dormant.DormantImages;
 import dev.tuvalu.table.dormant.DormantRead;
 import dev.tuvalu.table.dormant.DormantSegment;
 import dev.tuvalu.table.dormant.DormantTier;
@@ -26,6 +28,7 @@ import dev.tuvalu.table.eviction.DormantInput;
 import dev.tuvalu.table.eviction.DormantLoader;
 import dev.tuvalu.table.eviction.MemoryShare;
 import dev.tuvalu.table.eviction.RowLimit;
+import dev.tuvalu.table.memory.CacheLimits;
 import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.table.step.EncodedStep;
 import dev.tuvalu.table.step.OperationEncoder;
@@ -42,10 +45,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares an owner and a replica whose rows are mostly on slow disks with a table that has all of them in memory. */
@@ -108,6 +113,136 @@ class TieredTableTest {
         assertThat(owner.getDormantRowCount()).isGreaterThan(5 * MEMORY_CAPACITY);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void importedCopyFollowsTheOwnerThroughAppendsAndMerges(long seed) throws IOException {
+        var random = new SplittableRandom(seed);
+        Lists.partition(ALL_KEYS, 1000).forEach(this::trainKeys);
+        TableMemory memory = createMemory(new SimulatedRowFiles());
+        TableLayout layout = replica.getLayout();
+        ShardTable imported = ShardTable.createUnloaded(layout, memory, memory.createTier(0, layout));
+        int recentRemovalCount = 0;
+        for (int round = 0; round < 300; round++) {
+            reference.clockMillis += 10;
+            // Most keys alternate between memory and the recent level, and the others deplete the base.
+            EncodedStep step = trainKeys(IntStream.range(0, 40)
+                    .mapToObj(_ -> ALL_KEYS.get(random.nextInt(random.nextInt(4) == 0 ? ALL_KEYS.size() : 500)))
+                    .distinct()
+                    .toList());
+            imported.applyStep(
+                    owner.getMinVersion(), reference.clockMillis, step.rows(), step.optimizer(), step.dormant());
+            recentRemovalCount +=
+                    step.dormant().getRemovedLevels().toStringUtf8().chars().sum();
+            if (random.nextInt(10) == 0 || round >= 296) {
+                importSegment(imported, round % 4);
+            }
+            simulator.runFor(Duration.ofMillis(random.nextInt(random.nextInt(20) == 0 ? 4000 : 20)));
+        }
+
+        assertThat(recentRemovalCount).isGreaterThan(1000);
+        assertEqualRows();
+        assertThat(readRows(imported, ALL_KEYS).getWeights())
+                .isEqualTo(readRows(owner, ALL_KEYS).getWeights());
+        assertThat(digestDormantRows(imported)).isEqualTo(digestDormantRows(owner));
+    }
+
+    @Test
+    void writesEachDemotedRowAFewTimesHoweverLargeTheFilesAre() {
+        encoder.setMemoryCapacity(4000);
+        trainKeys(TestShard.createKeys(1, 0, 80_000));
+        awaitFiles();
+        DormantDisk disk = owner.getDormantTier().getDisk();
+        long previousBytes = disk.getWrittenBytes();
+
+        Lists.partition(TestShard.createKeys(0, 0, 30_000), 200).forEach(this::trainKeys);
+        awaitFiles();
+
+        // With one file per segment, the factor would be 90.
+        assertThat(disk.getWrittenBytes() - previousBytes)
+                .isLessThan(16L * 30_000 * owner.getLayout().getRowBytes());
+    }
+
+    @Test
+    void firstDemotionsLeaveMostRowsInMemory() {
+        encoder.setMemoryCapacity(40_000);
+
+        Lists.partition(TestShard.createKeys(1, 0, 42_000), 200).forEach(this::trainKeys);
+
+        assertThat(owner.getRowCount() - owner.getDormantRowCount()).isBetween(38_000L, 40_000L);
+    }
+
+    @Test
+    void demotesRowsWithOneEventBeforeSlightlyIdlerRowsWithMany() {
+        List<Key> frequentKeys = TestShard.createKeys(1, 0, 20);
+        IntStream.range(0, 100).forEach(_ -> trainKeys(frequentKeys));
+        reference.clockMillis += 100;
+        trainKeys(TestShard.createKeys(1, 100, 270));
+        reference.clockMillis += 100;
+
+        Lists.partition(TestShard.createKeys(1, 300, 340), 10).forEach(this::trainKeys);
+
+        assertThat(owner.getDormantRowCount()).isGreaterThan(40);
+        assertThat(Arrays.copyOf(TestShard.readRows(owner, frequentKeys).getPresence(), 20))
+                .containsOnly(true);
+    }
+
+    @Test
+    void cachedRowOutlastsTheRewriteOfItsFile() {
+        Key key = findUncachedKey();
+        readRows(replica, List.of(key));
+
+        commitOperation(createDeletion(
+                ALL_KEYS.stream().filter(other -> !other.equals(key)).toList()));
+        simulator.runFor(Duration.ofSeconds(5));
+
+        assertThat(findRow(replica, key).needsDisk()).isFalse();
+        assertEqualRows();
+    }
+
+    @Test
+    void rowThatIsDeletedDuringItsReadIsNotCached() {
+        Key key = findUncachedKey();
+        DormantRead read = findRow(replica, key);
+
+        commitOperation(createDeletion(List.of(key)));
+        readFromDisk(replica, read);
+
+        assertThat(read.getResult().getCount()).isOne();
+        assertEqualRows(List.of(key));
+    }
+
+    @Test
+    void importInvalidatesTheCachedRows() {
+        Key key = findUncachedKey();
+        readRows(replica, List.of(key));
+        RowOperation deletion = createDeletion(List.of(key));
+        DormantInput input = awaitResult(loader.loadForOperation(owner, deletion, getLimit()));
+        applyStep(
+                operations
+                        .encodeOperation(owner, deletion, input, 0, rowCapacity, loop.getRandom())
+                        .step(),
+                owner);
+
+        IntStream.range(0, 4).forEach(segment -> importSegment(replica, segment));
+
+        assertThat(readRows(replica, List.of(key)).getPresence()[0]).isFalse();
+    }
+
+    @Test
+    void cachedRowIsNotReadAtAVersionBeforeItsDemotion() {
+        trainKeys(TestShard.createKeys(0, 0, ID_COUNT));
+        long version = replica.getMinVersion();
+
+        List<Key> keys = TestShard.createKeys(1, 0, 1000);
+        trainKeys(keys);
+
+        for (Key key : keys) {
+            DormantRead read = replica.getDormantTier().findRow(hashKey(key), key.feature(), version);
+            readFromDisk(replica, read);
+            assertThat(read.getResult().getCount()).isZero();
+        }
+    }
+
     @Test
     void writesNoFileWhileTheRowsFitInMemory() {
         trainKeys(TestShard.createKeys(1, 0, MEMORY_CAPACITY));
@@ -120,13 +255,13 @@ class TieredTableTest {
     @Test
     void countsNoMemoryForTheSummariesOfReplacedFiles() {
         Lists.partition(ALL_KEYS, 100).forEach(this::trainKeys);
-        simulator.runFor(Duration.ofSeconds(3));
-        assertThat(ownerFiles.getContents()).hasSizeGreaterThan(40);
+        awaitFiles();
+        assertThat(ownerFiles.getContents().keySet()).hasSizeGreaterThan(40);
         long usedBytes = ownerMemory.getUsedBytes();
 
         simulator.runFor(Duration.ofSeconds(5));
 
-        assertThat(ownerFiles.getContents()).hasSize(4);
+        assertThat(ownerFiles.getContents().keySet()).hasSize(countCurrentFiles());
         assertThat(ownerMemory.getUsedBytes()).isEqualTo(usedBytes);
     }
 
@@ -135,7 +270,8 @@ class TieredTableTest {
         trainKeys(ALL_KEYS);
         DormantTier tier = owner.getDormantTier();
 
-        var export = tier.addRows(tier.exportImage(0, true).orElseThrow(), true);
+        var export =
+                tier.getImages().addRows(tier.getImages().exportImages(0, true).getFirst(), true);
         simulator.runFor(Duration.ofMillis(10));
 
         assertThat(ownerFiles.getContents()).isEmpty();
@@ -149,11 +285,11 @@ class TieredTableTest {
         var oldFiles = new HashMap<>(ownerFiles.getContents());
         simulator.runFor(Duration.ofSeconds(5));
         ownerFiles.getContents().putAll(oldFiles);
-        assertThat(ownerFiles.getContents()).hasSizeGreaterThan(4);
+        assertThat(ownerFiles.getContents().keySet()).hasSizeGreaterThan(countCurrentFiles());
 
         simulator.runFor(Duration.ofMinutes(1));
 
-        assertThat(ownerFiles.getContents()).hasSize(4);
+        assertThat(ownerFiles.getContents().keySet()).hasSize(countCurrentFiles());
         assertEqualRows();
     }
 
@@ -339,8 +475,12 @@ class TieredTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void deletionErasesTheIdFromTheFiles(boolean isPromoted) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void deletionErasesTheIdFromTheFiles(boolean isPromoted, boolean isRecent) {
+        if (isRecent) {
+            trainKeys(TestShard.createKeys(1, 10_000, 50_000));
+            reference.clockMillis += 10;
+        }
         List<Key> deleted = List.of(new Key(1, 0x1122334455667788L));
         byte[] idBytes = Longs.toByteArray(Long.reverseBytes(deleted.getFirst().id()));
         trainKeys(deleted);
@@ -394,6 +534,21 @@ class TieredTableTest {
         assertThat(owner.getRowCount()).isEqualTo(rowCapacity);
     }
 
+    private void awaitFiles() {
+        IntStream.range(0, 4)
+                .forEach(segment ->
+                        awaitResult(owner.getDormantTier().getSegment(segment).computeDigest()));
+    }
+
+    private int countCurrentFiles() {
+        return IntStream.range(0, 4)
+                .map(segment -> owner.getDormantTier()
+                        .getImages()
+                        .exportImages(segment, true)
+                        .size())
+                .sum();
+    }
+
     private static List<Key> listKeysInSegmentOrder() {
         return TestShard.createKeys(1, 0, ID_COUNT).stream()
                 .sorted(Comparator.comparingLong(key -> KeyBatch.hashKey(key.feature(), key.id()) & 3))
@@ -402,7 +557,9 @@ class TieredTableTest {
 
     private TableMemory createMemory(SimulatedRowFiles files) throws IOException {
         var threads = new Threads(loop, loop, task -> loop.schedule(Duration.ofMillis(40), task), loop);
-        return new TableMemory(new DormantDisk(files, threads, new Limits(Long.MAX_VALUE, Long.MAX_VALUE)));
+        return new TableMemory(
+                new DormantDisk(files, threads, new Limits(Long.MAX_VALUE, Long.MAX_VALUE)),
+                CacheLimits.createFixed(40_000));
     }
 
     private ShardTable createTable(TableMemory memory, boolean hasOptimizerState) {
@@ -492,35 +649,71 @@ class TieredTableTest {
         return parts;
     }
 
+    private Key findUncachedKey() {
+        Lists.partition(ALL_KEYS, 1000).forEach(this::trainKeys);
+        simulator.runFor(Duration.ofSeconds(5));
+        return ALL_KEYS.stream()
+                .filter(key -> findRow(replica, key).needsDisk())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void importSegment(ShardTable target, int segment) {
+        DormantImages source = owner.getDormantTier().getImages();
+        List<DormantImage> images = source.exportImages(segment, false);
+        for (DormantImage image : images) {
+            awaitResult(target.getDormantTier().getImages().stageImage(awaitResult(source.addRows(image, false))));
+        }
+        target.getDormantTier().getImages().importImages(segment, images);
+        target.importSegment(owner.exportSegment(segment, false));
+    }
+
     private void assertEqualRows() {
-        RowBatch expected = TestShard.readRows(reference.owner, ALL_KEYS);
+        assertEqualRows(ALL_KEYS);
+    }
+
+    private void assertEqualRows(List<Key> keys) {
+        RowBatch expected = TestShard.readRows(reference.owner, keys);
         for (ShardTable table : List.of(owner, replica)) {
-            RowBatch actual = readRows(table, ALL_KEYS);
+            RowBatch actual = readRows(table, keys);
             assertThat(actual.getPresence()).isEqualTo(expected.getPresence());
             assertThat(actual.getWeights()).isEqualTo(expected.getWeights());
             assertThat(table.getRowCount()).isEqualTo(reference.owner.getRowCount());
         }
-        assertThat(readRows(owner, ALL_KEYS).getEventCounts()).isEqualTo(expected.getEventCounts());
+        assertThat(readRows(owner, keys).getEventCounts()).isEqualTo(expected.getEventCounts());
         assertThat(owner.getEventCount(1)).isEqualTo(reference.owner.getEventCount(1));
         assertThat(digestDormantRows(replica)).isEqualTo(digestDormantRows(owner));
     }
 
     private long digestDormantRows(ShardTable table) {
-        return awaitResult(table.getDormantTier().getSegment(0).computeDigest()).rowDigest();
+        return IntStream.range(0, 4)
+                .mapToLong(segment -> awaitResult(
+                                table.getDormantTier().getSegment(segment).computeDigest())
+                        .rowDigest())
+                .sum();
+    }
+
+    private static long hashKey(Key key) {
+        return KeyBatch.hashKey(key.feature(), key.id());
+    }
+
+    private static DormantRead findRow(ShardTable table, Key key) {
+        return table.getDormantTier().findRow(hashKey(key), key.feature(), table.getMinVersion());
+    }
+
+    private void readFromDisk(ShardTable table, DormantRead read) {
+        if (read.needsDisk()) {
+            var finished = new CompletableFuture<Boolean>();
+            table.getDormantTier().getDisk().readRows(List.of(read), () -> finished.complete(true));
+            awaitResult(finished);
+        }
     }
 
     private RowBatch readRows(ShardTable table, List<Key> keys) {
         RowBatch rows = TestShard.readRows(table, keys);
-        DormantTier tier = table.getDormantTier();
         for (int index = 0; index < keys.size(); index++) {
-            Key key = keys.get(index);
-            DormantRead read =
-                    tier.findRow(KeyBatch.hashKey(key.feature(), key.id()), key.feature(), table.getMinVersion());
-            if (read.needsDisk()) {
-                var finished = new CompletableFuture<Boolean>();
-                tier.getDisk().readRows(List.of(read), () -> finished.complete(true));
-                awaitResult(finished);
-            }
+            DormantRead read = findRow(table, keys.get(index));
+            readFromDisk(table, read);
             if (read.getResult().getCount() > 0) {
                 assertThat(rows.getPresence()[index])
                         .as("in memory and dormant")

@@ -31,6 +31,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.ObjIntConsumer;
@@ -52,7 +53,15 @@ public final class DirectRowFiles implements RowFiles {
                     .alignedSlice(PAGE_BYTES)
                     .order(ByteOrder.LITTLE_ENDIAN));
 
+    /** Keeps a disk near its bandwidth, while a page read or a log's sync waits for only a few megabytes of a merge. */
+    private static final int MAX_BULK_CALLS = 2;
+
     private final Path directory;
+
+    /** Reads and writes have their own permits, so that an export does not wait for a hung write. */
+    private final Semaphore bulkReadPermits = new Semaphore(MAX_BULK_CALLS, /* fair= */ true);
+
+    private final Semaphore writePermits = new Semaphore(MAX_BULK_CALLS, /* fair= */ true);
     private final LoadingCache<String, Integer> descriptors;
 
     /** Shared from the lookup of a descriptor until its read is submitted, so that its number cannot be reused meanwhile. */
@@ -102,9 +111,7 @@ public final class DirectRowFiles implements RowFiles {
                     pageWriter.accept(
                             buffer.slice(index * PAGE_BYTES, PAGE_BYTES).order(ByteOrder.LITTLE_ENDIAN), start + index);
                 }
-                while (buffer.hasRemaining()) {
-                    channel.write(buffer);
-                }
+                writeBuffer(channel, buffer);
             }
         }
     }
@@ -112,6 +119,29 @@ public final class DirectRowFiles implements RowFiles {
     @Override
     public List<ByteBuffer> readPages(List<PageRange> ranges) throws IOException {
         checkArgument(!ranges.isEmpty(), "ranges is empty");
+        if (ranges.getFirst().pageCount() <= MAX_READ_RANGES) {
+            return readRanges(ranges);
+        }
+        bulkReadPermits.acquireUninterruptibly();
+        try {
+            return readRanges(ranges);
+        } finally {
+            bulkReadPermits.release();
+        }
+    }
+
+    private void writeBuffer(FileChannel channel, ByteBuffer buffer) throws IOException {
+        writePermits.acquireUninterruptibly();
+        try {
+            while (buffer.hasRemaining()) {
+                channel.write(buffer);
+            }
+        } finally {
+            writePermits.release();
+        }
+    }
+
+    private List<ByteBuffer> readRanges(List<PageRange> ranges) throws IOException {
         AsyncReads idleContext = idleContexts.poll();
         AsyncReads reads = idleContext == null ? new AsyncReads() : idleContext;
         try {

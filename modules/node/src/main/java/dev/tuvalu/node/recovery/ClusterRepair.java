@@ -135,7 +135,7 @@ final class ClusterRepair {
                         .replaceShard(listResumePositions(shard), clockMillis, mayLackDeletions);
                 Optional<DormantTier> tier = Optional.ofNullable(copy.getDormantTier());
                 copy.discardState();
-                tier.ifPresent(DormantTier::deleteSpareFiles);
+                tier.ifPresent(rows -> rows.getImages().deleteSpareFiles());
                 output.accept("Shard %d: %s".formatted(shard.getShard(), result));
             }
         }

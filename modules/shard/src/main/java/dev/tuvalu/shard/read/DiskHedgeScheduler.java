@@ -55,6 +55,11 @@ final class DiskHedgeScheduler {
             });
         }
 
+        /** Returns whether the read may skip its overloaded disk for another one. If so, {@link #finishRead} must follow. */
+        boolean tryBypassDisk() {
+            return tryStart(() -> false);
+        }
+
         /** Records the end of the first read; {@code hasHedgeWon} tells whether another disk had supplied its keys by then. */
         synchronized void finishRead(boolean hasHedgeWon) {
             isReadFinished = true;

@@ -56,7 +56,8 @@ final class DiskReads {
      * thread of the disk. Returns false, and does nothing, if the disk is overloaded.
      */
     boolean tryStartReads(Runnable onFinished) {
-        if (disk.isOverloaded()) {
+        // Only pulls are quantized.
+        if (read.getOptions().quantized() ? disk.isExhausted() : disk.isOverloaded()) {
             return false;
         }
         disk.readRows(reads, onFinished);

@@ -4,17 +4,17 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopFutures;
-import dev.tuvalu.table.dormant.DormantDisk;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
- * Repeats a large rows call that fails with {@code OVERLOADED}. Four such calls fill a disk's queue, whose limit suits
+ * Repeats a large rows call that fails with {@code OVERLOADED}. A few such calls fill a disk's queue, whose limit suits
  * scoring, so a burst of them waits here. Thread-safe.
  */
 final class LargeReadRetrier {
+    private static final int MIN_LARGE_KEYS = 128;
     private static final int MAX_WAITING_READS = 64;
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
@@ -28,7 +28,7 @@ final class LargeReadRetrier {
 
     /** Calls {@code startRead} on the calling thread, and for each retry on the loop. */
     <T> CompletableFuture<T> runRead(int keyCount, Supplier<CompletableFuture<T>> startRead) {
-        return keyCount < DormantDisk.MAX_BATCH_WEIGHT
+        return keyCount < MIN_LARGE_KEYS
                 ? startRead.get()
                 : runUntil(futures.loop().getNanos() + RETRY_TIMEOUT.toNanos(), startRead);
     }

@@ -150,7 +150,7 @@ final class RowCollector {
 
     /**
      * Reads the fresh local copies, and runs {@code continuation} on any thread. The shards stay pending if their disk is late
-     * and the read may be hedged. Returns false instead if the disk is overloaded.
+     * and the read may be hedged. Returns false instead if the disk is overloaded and it may not.
      */
     private boolean tryReadLocally(RowRead read, EventLoop loop, CompletableFuture<?> result, Runnable continuation) {
         DiskReads diskReads = localReader.readShards(read, /* allowLag= */ false);
@@ -171,6 +171,11 @@ final class RowCollector {
                     delay,
                     () -> context.getNanos() - deadlineNanos >= 0,
                     () -> diskReads.abandonOnce(continuation));
+        } else if (hedge.tryBypassDisk()) {
+            // One slow disk is no overload while a peer supplies its keys.
+            var _ = result.whenComplete((_, error) -> hedge.finishRead(error == null));
+            diskReads.abandonOnce(continuation);
+            return true;
         }
         return isStarted;
     }

@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 
 /** The disk that all tables of one node share, with the threads that wait for it. Thread-safe. */
 public final class DormantDisk {
@@ -25,14 +23,6 @@ public final class DormantDisk {
     private static final int READS_PER_TASK = RowFiles.MAX_READ_RANGES;
 
     private static final int MAX_TASKS_PER_BATCH = 4;
-
-    /** About 10 ms of work for a solid-state disk. */
-    private static final int MAX_QUEUED_READS = 512;
-
-    /** The most that one batch counts toward {@link #MAX_QUEUED_READS}, because it shares the threads with later ones. */
-    public static final int MAX_BATCH_WEIGHT = MAX_QUEUED_READS / 4;
-
-    private static final int CACHE_SLOT_COUNT = 1 << 16;
 
     /**
      * The executors of a disk.
@@ -57,17 +47,13 @@ public final class DormantDisk {
     private final Limits limits;
     private final AtomicLong pendingBytes = new AtomicLong();
     private final AtomicLong retiredSummaryBytes = new AtomicLong();
-    private final AtomicInteger queuedReadCount = new AtomicInteger();
+    private final ReadAdmission admission = new ReadAdmission();
     private final LongAdder readCount = new LongAdder();
     private final LongAdder writtenBytes = new LongAdder();
     private final LongAdder failedWriteCount = new LongAdder();
     private final AtomicInteger stagingFileCount = new AtomicInteger();
     private final LongAdder openedFileCount = new LongAdder();
     private volatile String stallError = "";
-
-    /** Recent reads, so that a worker's pull also serves the owner's step. Files are immutable, so no entry becomes wrong. */
-    private final AtomicReferenceArray<@Nullable DormantRead> recentReads =
-            new AtomicReferenceArray<>(CACHE_SLOT_COUNT);
 
     /** Lists the existing files, which blocks. */
     public DormantDisk(RowFiles files, Threads threads, Limits limits) throws IOException {
@@ -120,18 +106,22 @@ public final class DormantDisk {
 
     /** Returns whether a read or a write is waiting or running. */
     public boolean isBusy() {
-        return queuedReadCount.get() > 0 || pendingBytes.get() > 0;
+        return !admission.isIdle() || pendingBytes.get() > 0;
     }
 
-    /** Returns whether a further request should be refused, because its reads would only wait. */
+    /** Returns whether a further request should be refused, because its reads would be late. */
     public boolean isOverloaded() {
-        return queuedReadCount.get() >= MAX_QUEUED_READS;
+        return admission.isFull();
+    }
+
+    /** Returns whether even a worker's pull should be refused. A refused pull is only repeated, on a disk whose cache the owner lacks. */
+    public boolean isExhausted() {
+        return admission.isExhausted();
     }
 
     /** Performs one or more reads that need the disk, and then runs {@code onFinished} on a thread of the disk. */
     public void readRows(List<DormantRead> reads, Runnable onFinished) {
         var batch = new ReadBatch(reads, onFinished);
-        queuedReadCount.addAndGet(batch.weight);
         for (int task = Math.min(MAX_TASKS_PER_BATCH, Math.ceilDiv(reads.size(), READS_PER_TASK)); task > 0; task--) {
             threads.reads().execute(batch);
         }
@@ -178,17 +168,6 @@ public final class DormantDisk {
         return pendingBytes.get() > limits.maxPendingBytes();
     }
 
-    DormantRead createRead(DormantFile file, long hash, int feature) {
-        DormantRead recent = recentReads.getAcquire(selectSlot(hash));
-        return recent != null && recent.matchesKey(file, hash, feature)
-                ? recent
-                : new DormantRead(file, hash, feature, null);
-    }
-
-    private static int selectSlot(long hash) {
-        return (int) (hash >>> Short.SIZE) & (CACHE_SLOT_COUNT - 1);
-    }
-
     private void sweepSpareFiles() {
         long maxSinceNanos = threads.timers().getNanos() - MAX_SPARE_AGE.toNanos();
         threads.transfers().execute(() -> catalog.deleteSpareFiles(_ -> true, maxSinceNanos));
@@ -198,14 +177,14 @@ public final class DormantDisk {
 
     /** A task that queues itself again, so that a large batch shares the threads with later small ones. */
     private final class ReadBatch implements Runnable {
-        final int weight;
+        private final ReadAdmission.Ticket ticket;
         private final List<DormantRead> reads;
         private final Runnable onFinished;
         private final AtomicInteger nextIndex = new AtomicInteger();
         private final AtomicInteger remainingCount;
 
         ReadBatch(List<DormantRead> reads, Runnable onFinished) {
-            this.weight = Math.min(reads.size(), MAX_BATCH_WEIGHT);
+            this.ticket = admission.addBatch(reads.size(), threads.timers().getNanos());
             this.reads = reads;
             this.onFinished = onFinished;
             this.remainingCount = new AtomicInteger(reads.size());
@@ -219,14 +198,9 @@ public final class DormantDisk {
                 return;
             }
             DormantRead.readFromDisk(catalog.getFiles(), reads.subList(start, end));
-            for (DormantRead read : reads.subList(start, end)) {
-                if (!read.needsDisk()) {
-                    recentReads.setRelease(selectSlot(read.getHash()), read);
-                }
-            }
             if (remainingCount.addAndGet(start - end) == 0) {
                 readCount.add(reads.size());
-                queuedReadCount.addAndGet(-weight);
+                admission.finishBatch(ticket, threads.timers().getNanos());
                 onFinished.run();
             } else if (nextIndex.get() < reads.size()) {
                 threads.reads().execute(this);

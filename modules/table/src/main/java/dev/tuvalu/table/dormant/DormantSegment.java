@@ -1,95 +1,140 @@
 package dev.tuvalu.table.dormant;
 
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** The dormant rows of one segment at one version. Immutable; its files stay readable for a short time after they are replaced. */
+/**
+ * The dormant rows of one segment at one version, in two levels without a common row. A demotion rewrites only the small
+ * <em>recent</em> level, which an occasional <em>merge</em> moves into the <em>base</em>. The recent level is empty while the base has no file.
+ *
+ * <p>Immutable; its files stay readable for a short time after they are replaced.
+ */
 public final class DormantSegment {
     /** The highest unsigned key hash. */
     public static final long MAX_HASH = -1;
 
-    static final DormantSegment EMPTY = new DormantSegment(Generation.INITIAL, RemovalLog.EMPTY);
+    static final int BASE = 0;
+    static final int RECENT = 1;
+    static final int LEVEL_COUNT = 2;
 
-    final Generation generation;
-    final RemovalLog removals;
+    static final DormantSegment EMPTY = createImported(Level.EMPTY, Level.EMPTY);
 
-    DormantSegment(Generation generation, RemovalLog removals) {
-        this.generation = generation;
-        this.removals = removals;
+    /** The latest step that began a generation. Its removals and all later ones are in the levels, with their versions. */
+    static final class Rewrite {
+        final long version;
+
+        /** The segment before the step's generations, for reads that began earlier; null once its files are released. */
+        volatile @Nullable DormantSegment predecessor;
+
+        Rewrite(long version, @Nullable DormantSegment predecessor) {
+            this.version = version;
+            this.predecessor = predecessor;
+        }
+    }
+
+    final Level base;
+    final Level recent;
+    final Rewrite rewrite;
+
+    /** The version of the latest merge, or 0 if there was none since the import. */
+    final long mergeVersion;
+
+    DormantSegment(Level base, Level recent, Rewrite rewrite, long mergeVersion) {
+        this.base = base;
+        this.recent = recent;
+        this.rewrite = rewrite;
+        this.mergeVersion = mergeVersion;
+    }
+
+    static DormantSegment createImported(Level base, Level recent) {
+        return new DormantSegment(base, recent, new Rewrite(0, null), 0);
     }
 
     public int getRowCount() {
-        return generation.rowCount - removals.getSize();
+        return base.getRowCount() + recent.getRowCount();
     }
 
-    public long getGeneration() {
-        return generation.id;
+    /** Returns the rows of the levels whose generations are not among {@code omittedGenerations}. */
+    public int countRows(Set<Long> omittedGenerations) {
+        return listLevels().stream()
+                .filter(level -> !omittedGenerations.contains(level.generation().id))
+                .mapToInt(Level::getRowCount)
+                .sum();
     }
 
-    /** Returns whether the generation has a row of the key that no longer counts. */
+    /** Returns the level of a row that was read from this segment or an earlier one, and that no step has removed since. */
+    public int findLevel(StoredRows row) {
+        return row.getRecentVersion() >= mergeVersion ? RECENT : BASE;
+    }
+
+    /** Returns whether a generation has a row of the key that no longer counts. */
     public boolean hasRemovedRow(long hash, int feature) {
-        return removals.containsKey(hash, feature, Long.MAX_VALUE);
+        return listLevels().stream().anyMatch(level -> level.removals().containsKey(hash, feature, Long.MAX_VALUE));
     }
 
     /** Returns whether the segment has a file, but no row. */
     public boolean hasOnlyRemovedRows() {
-        return generation.rowCount > 0 && getRowCount() == 0;
+        return getStoredCount() > 0 && getRowCount() == 0;
     }
 
-    /** Returns whether the generation is not written yet. */
+    /** Returns whether a generation is not written yet. */
     public boolean isPending() {
-        return generation.source instanceof Generation.Pending;
+        return base.isPending() || recent.isPending();
     }
 
-    /** Returns a lower bound of the update times of a feature's rows, or {@code Long.MAX_VALUE} while the file is pending. */
+    /** Returns a lower bound of the update times of a feature's rows, apart from those of pending generations. */
     public long getMinUpdateMillis(int feature) {
-        DormantFile file = generation.getFile();
-        return file == null ? Long.MAX_VALUE : file.getMinUpdateMillis(feature);
+        return Math.min(base.getMinUpdateMillis(feature), recent.getMinUpdateMillis(feature));
     }
 
     /** Returns an upper bound of the rows in a range of unsigned hashes. */
     public int estimateRowCount(long minHash, long maxHash) {
-        int rowCount = 0;
-        Generation base = generation;
-        while (base.source instanceof Generation.Pending pending) {
-            rowCount += pending.addedRows().selectHashes(minHash, maxHash).getCount();
-            base = pending.predecessor().generation;
-        }
-        DormantFile file = base.getFile();
-        return rowCount + (file == null ? 0 : file.estimateRowCount(minHash, maxHash));
+        return base.estimateRowCount(minHash, maxHash) + recent.estimateRowCount(minHash, maxHash);
     }
 
-    /** Completes once the generation is written, because the digest is that of the bytes in its file. */
+    /** Completes once the generations are written. */
     public CompletableFuture<DormantDigest> computeDigest() {
-        return generation.written.thenApply(written -> {
-            DormantDigest stored = written.file() == null
-                    ? new DormantDigest(0, 0)
-                    : written.file().getDigest();
-            return new DormantDigest(stored.rowDigest() + removals.computeDigest(), stored.optimizerDigest());
-        });
+        return base.computeDigest()
+                .thenCombine(
+                        recent.computeDigest(),
+                        (first, second) -> new DormantDigest(
+                                first.rowDigest() + second.rowDigest(),
+                                first.optimizerDigest() + second.optimizerDigest()));
     }
 
-    /** Looks a key up as of {@code version}, which is not above this segment's. */
-    DormantRead findRow(long hash, int feature, long version, DormantDisk disk) {
+    Level getLevel(int level) {
+        return level == BASE ? base : recent;
+    }
+
+    List<Level> listLevels() {
+        return List.of(base, recent);
+    }
+
+    /** Includes the removed rows. */
+    int getStoredCount() {
+        return base.generation().rowCount + recent.generation().rowCount;
+    }
+
+    int getRemovedCount() {
+        return base.removals().getSize() + recent.removals().getSize();
+    }
+
+    /** Returns this segment without a key of one level. May be called once per instance. */
+    DormantSegment removeKey(int level, long hash, int feature, long version) {
+        Level previous = getLevel(level);
+        var next = new Level(previous.generation(), previous.removals().appendKey(hash, feature, version));
+        return new DormantSegment(level == BASE ? next : base, level == BASE ? recent : next, rewrite, mergeVersion);
+    }
+
+    /** Returns the segment that has the generations of {@code version}, or null if they are released. */
+    @Nullable
+    DormantSegment findVersion(long version) {
         DormantSegment segment = this;
-        while (segment.generation.version > version) {
-            segment = segment.generation.predecessor;
-            if (segment == null) {
-                return DormantRead.NOT_RETAINED;
-            }
+        while (segment != null && segment.rewrite.version > version) {
+            segment = segment.rewrite.predecessor;
         }
-        while (segment.generation.source instanceof Generation.Pending pending) {
-            if (segment.removals.containsKey(hash, feature, version)) {
-                return DormantRead.ABSENT;
-            }
-            int index = pending.addedRows().findIndex(hash, feature);
-            if (index >= 0) {
-                return new DormantRead(null, hash, feature, pending.addedRows().copyRange(index, index + 1));
-            }
-            segment = pending.predecessor();
-        }
-        DormantFile file = segment.generation.getFile();
-        return file == null || !file.mayContain(hash) || segment.removals.containsKey(hash, feature, version)
-                ? DormantRead.ABSENT
-                : disk.createRead(file, hash, feature);
+        return segment;
     }
 }

@@ -31,10 +31,10 @@ final class FileCatalog {
     private static final Pattern FILE_NAME =
             Pattern.compile("(\\d{1,9})-(\\d{1,9})-(\\p{XDigit}{16})-(\\d{1,18})\\.rows");
 
-    /** The sequence number keeps a table that is closing from touching the file that its successor writes. */
-    private record FileName(int shard, int segment, long generation, long sequence) {
+    /** A slot is one level of one segment. The sequence number keeps a table that is closing from touching the file that its successor writes. */
+    private record FileName(int shard, int slot, long generation, long sequence) {
         static final Comparator<FileName> ORDER = Comparator.comparingInt(FileName::shard)
-                .thenComparingInt(FileName::segment)
+                .thenComparingInt(FileName::slot)
                 .thenComparingLong(FileName::generation)
                 .thenComparingLong(FileName::sequence);
 
@@ -49,8 +49,8 @@ final class FileCatalog {
                     : Optional.empty();
         }
 
-        static FileName createLowest(int shard, int segment) {
-            return new FileName(shard, segment, Long.MIN_VALUE, 0);
+        static FileName createLowest(int shard, int slot) {
+            return new FileName(shard, slot, Long.MIN_VALUE, 0);
         }
     }
 
@@ -100,7 +100,7 @@ final class FileCatalog {
     }
 
     /** Claims a new name, or fails at {@code table.max_disk}. A copy that is loading leaves some space to the complete ones. */
-    synchronized String claimNewFile(int shard, int segment, long generation, long sizeBytes, boolean isLoading)
+    synchronized String claimNewFile(int shard, int slot, long generation, long sizeBytes, boolean isLoading)
             throws IOException {
         long excessBytes = usedBytes + sizeBytes - (isLoading ? limitBytes / 100 * LOADING_PERCENT : limitBytes);
         if (excessBytes > 0) {
@@ -111,7 +111,7 @@ final class FileCatalog {
                     : new IOException(message);
         }
         String name =
-                shard + "-" + segment + "-" + HexFormat.of().toHexDigits(generation) + "-" + nextSequence++ + ".rows";
+                shard + "-" + slot + "-" + HexFormat.of().toHexDigits(generation) + "-" + nextSequence++ + ".rows";
         sizesByName.put(name, sizeBytes);
         usedBytes += sizeBytes;
         if (!isLoading) {
@@ -121,8 +121,8 @@ final class FileCatalog {
     }
 
     /** Claims a spare file of a generation. A file of another size was torn. */
-    synchronized Optional<String> claimSpareFile(int shard, int segment, long generation, long sizeBytes) {
-        return selectSpareFiles(shard, segment, segment + 1).entrySet().stream()
+    synchronized Optional<String> claimSpareFile(int shard, int slot, long generation, long sizeBytes) {
+        return selectSpareFiles(shard, slot, slot + 1).entrySet().stream()
                 .filter(entry -> entry.getKey().generation() == generation
                         && sizesByName.getOrDefault(entry.getValue().name(), 0L) == sizeBytes)
                 .map(Map.Entry::getKey)
@@ -131,8 +131,8 @@ final class FileCatalog {
                 .map(SpareFile::name);
     }
 
-    synchronized List<Long> listSpareGenerations(int shard, int firstSegment, int endSegment) {
-        return selectSpareFiles(shard, firstSegment, endSegment).keySet().stream()
+    synchronized List<Long> listSpareGenerations(int shard, int firstSlot, int endSlot) {
+        return selectSpareFiles(shard, firstSlot, endSlot).keySet().stream()
                 .map(FileName::generation)
                 .toList();
     }
@@ -193,11 +193,11 @@ final class FileCatalog {
         names.forEach(this::deleteFile);
     }
 
-    /** Deletes the spare files of a segment for which a table has written another generation. */
-    void deleteSpareFiles(int shard, int segment) {
+    /** Deletes the spare files of a slot for which a table has written another generation. */
+    void deleteSpareFiles(int shard, int slot) {
         List<SpareFile> replaced;
         synchronized (this) {
-            Map<FileName, SpareFile> selected = selectSpareFiles(shard, segment, segment + 1);
+            Map<FileName, SpareFile> selected = selectSpareFiles(shard, slot, slot + 1);
             replaced = List.copyOf(selected.values());
             selected.clear();
         }
@@ -214,7 +214,7 @@ final class FileCatalog {
         return sizesByName.containsKey(name);
     }
 
-    private Map<FileName, SpareFile> selectSpareFiles(int shard, int firstSegment, int endSegment) {
-        return spareFiles.subMap(FileName.createLowest(shard, firstSegment), FileName.createLowest(shard, endSegment));
+    private Map<FileName, SpareFile> selectSpareFiles(int shard, int firstSlot, int endSlot) {
+        return spareFiles.subMap(FileName.createLowest(shard, firstSlot), FileName.createLowest(shard, endSlot));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tuvalu.table.dormant;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A fixed set of dormant rows of one segment. Thread-safe.
  *
  * <ul>
- *   <li><em>Pending,</em> from the step that begins it: its rows are those of its predecessor and the added ones.
+ *   <li><em>Pending,</em> from the step that begins it: its rows are those of the levels that it replaces and the added ones.
  *   <li><em>Written:</em> its rows are in a file, unless it has none.
  * </ul>
  */
@@ -19,34 +20,31 @@ final class Generation {
 
     sealed interface Source {}
 
-    record Pending(DormantSegment predecessor, StoredRows addedRows) implements Source {}
+    /** The first of {@code sources} is the previous content of the generation's own level. */
+    record Pending(List<Level> sources, StoredRows addedRows) implements Source {
+        List<Level> listFurtherSources() {
+            return sources.subList(1, sources.size());
+        }
+    }
 
     record Written(@Nullable DormantFile file) implements Source {}
 
     final long id;
     final int rowCount;
 
-    /** The version that began this generation, or 0 if it was imported. */
-    final long version;
-
     /** Fails if the table is closed first. */
     final CompletableFuture<Written> written = new CompletableFuture<>();
 
     volatile Source source;
 
-    /** The segment before {@code version}, for reads that began earlier; null once its file is released. */
-    volatile @Nullable DormantSegment predecessor;
-
-    Generation(long id, int rowCount, long version, Source source) {
+    Generation(long id, int rowCount, Source source) {
         this.id = id;
         this.rowCount = rowCount;
-        this.version = version;
         this.source = source;
-        this.predecessor = source instanceof Pending pending ? pending.predecessor() : null;
     }
 
     static Generation createWritten(long id, int rowCount, @Nullable DormantFile file) {
-        var generation = new Generation(id, rowCount, 0, new Written(file));
+        var generation = new Generation(id, rowCount, new Written(file));
         generation.written.complete(new Written(file));
         return generation;
     }

@@ -62,21 +62,20 @@ final class ShardFiles {
         return result;
     }
 
-    /** Writes a pending generation after its predecessor, and repeats that until it succeeds. */
-    void writeGeneration(int segment, Generation generation, Generation.Pending pending) {
+    /** Writes a pending generation after its sources, and repeats that until it succeeds. */
+    void writeGeneration(int slot, Generation generation, Generation.Pending pending) {
         addPendingBytes(measureBytes(pending));
-        var _ = pending.predecessor()
-                .generation
-                .written
-                .whenComplete((_, _) -> submitWrite(segment, generation, pending));
+        var _ = CompletableFuture.allOf(pending.sources().stream()
+                        .map(source -> source.generation().written)
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> submitWrite(slot, generation, pending));
     }
 
     /** Opens a spare file of a generation, or else writes the rows that {@code rowSource} supplies. Blocks. */
-    DormantFile obtainFile(
-            int segment, long generation, int rowCount, boolean isLoading, DiskTask<StoredRows> rowSource)
+    DormantFile obtainFile(int slot, long generation, int rowCount, boolean isLoading, DiskTask<StoredRows> rowSource)
             throws IOException {
         var layout = new FileLayout(shape, rowCount);
-        Optional<String> spareName = catalog.claimSpareFile(shard, segment, generation, layout.getFileBytes());
+        Optional<String> spareName = catalog.claimSpareFile(shard, slot, generation, layout.getFileBytes());
         if (spareName.isPresent()) {
             var pages = new PageCodec(catalog.getFiles(), spareName.get(), generation, layout);
             try {
@@ -86,17 +85,17 @@ final class ShardFiles {
                 catalog.deleteFile(spareName.get());
             }
         }
-        catalog.deleteSpareFiles(shard, segment);
+        catalog.deleteSpareFiles(shard, slot);
         StoredRows rows = rowSource.runTask();
         checkState(
                 rows.getCount() == rowCount,
-                "This copy has diverged from its log: segment %s of shard %s has %s dormant rows; expected %s",
-                segment,
+                "This copy has diverged from its log: slot %s of shard %s has %s dormant rows; expected %s",
+                slot,
                 shard,
                 rows.getCount(),
                 rowCount);
         byte[] summary = FileSummary.encodeSummary(layout, rows);
-        return addFile(writeFile(segment, generation, layout, summary, rows, isLoading), summary);
+        return addFile(writeFile(slot, generation, layout, summary, rows, isLoading), summary);
     }
 
     /** Deletes the file of a generation that the table has replaced, once it is written and no read needs it. */
@@ -148,7 +147,7 @@ final class ShardFiles {
         return error.isEmpty() ? disk.getStallError() : error;
     }
 
-    private void submitWrite(int segment, Generation generation, Generation.Pending pending) {
+    private void submitWrite(int slot, Generation generation, Generation.Pending pending) {
         disk.getThreads().transfers().execute(() -> {
             if (isClosed || isDamaged()) {
                 addPendingBytes(-measureBytes(pending));
@@ -156,48 +155,38 @@ final class ShardFiles {
                 return;
             }
             try {
-                completeWrite(segment, generation, pending);
+                completeWrite(slot, generation, pending);
             } catch (IOException _) {
-                disk.getThreads().timers().schedule(WRITE_RETRY_DELAY, () -> submitWrite(segment, generation, pending));
+                disk.getThreads().timers().schedule(WRITE_RETRY_DELAY, () -> submitWrite(slot, generation, pending));
             }
         });
     }
 
-    private void completeWrite(int segment, Generation generation, Generation.Pending pending) throws IOException {
-        DormantSegment predecessor = pending.predecessor();
+    private void completeWrite(int slot, Generation generation, Generation.Pending pending) throws IOException {
         DormantFile file = generation.rowCount == 0
                 ? null
                 : obtainFile(
-                        segment,
+                        slot,
                         generation.id,
                         generation.rowCount,
                         /* isLoading= */ false,
-                        () -> {
-                            DormantFile previousFile = predecessor.generation.getFile();
-                            if (previousFile == null) {
-                                return pending.addedRows();
-                            }
-                            StoredRows previousRows = previousFile.readRows(0, DormantSegment.MAX_HASH);
-                            return previousRows.mergeRows(
-                                    predecessor.removals.findIndexes(previousRows), pending.addedRows());
-                        });
+                        () -> new Level(generation, RemovalLog.EMPTY).readGeneration(shape));
         var written = new Generation.Written(file);
         generation.source = written;
         addPendingBytes(-measureBytes(pending));
         generation.written.complete(written);
-        disk.getThreads().timers().schedule(DormantDisk.RELEASE_DELAY, () -> generation.predecessor = null);
-        retireGeneration(predecessor.generation);
+        pending.sources().forEach(source -> retireGeneration(source.generation()));
         if (file != null) {
             catalog.finishRewrite(file.getName());
         }
     }
 
     private PageCodec writeFile(
-            int segment, long generation, FileLayout layout, byte[] summary, StoredRows rows, boolean isLoading)
+            int slot, long generation, FileLayout layout, byte[] summary, StoredRows rows, boolean isLoading)
             throws IOException {
         String name = null;
         try {
-            name = catalog.claimNewFile(shard, segment, generation, layout.getFileBytes(), isLoading);
+            name = catalog.claimNewFile(shard, slot, generation, layout.getFileBytes(), isLoading);
             var pages = new PageCodec(catalog.getFiles(), name, generation, layout);
             pages.writeFile(summary, rows);
             disk.addWrittenBytes(layout.getFileBytes());

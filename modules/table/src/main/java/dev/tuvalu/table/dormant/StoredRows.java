@@ -6,11 +6,17 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.core.data.KeyBatch;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Immutable rows in one array. Searching and merging require the order of {@link #compareKeys}. */
 public final class StoredRows {
+    /** The recent version of rows that were read from a base, or from no segment. */
+    static final long NOT_RECENT = -1;
+
+    private static final ValueLayout.OfLong INT64 = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final RowShape shape;
@@ -18,8 +24,15 @@ public final class StoredRows {
     private final byte[] bytes;
     private final ByteBuffer fields;
 
+    /** A version at which the rows were in their segment's recent level. They stay there until its next merge. */
+    private final long recentVersion;
+
     /** Nothing may modify {@code bytes} afterwards. */
     public StoredRows(RowShape shape, byte[] bytes) {
+        this(shape, bytes, NOT_RECENT);
+    }
+
+    private StoredRows(RowShape shape, byte[] bytes, long recentVersion) {
         checkArgument(
                 bytes.length % shape.getRowBytes() == 0,
                 "bytes has length %s; expected rows of %s bytes",
@@ -29,6 +42,7 @@ public final class StoredRows {
         this.rowBytes = shape.getRowBytes();
         this.bytes = bytes;
         this.fields = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
+        this.recentVersion = recentVersion;
     }
 
     /** Creates a single row with optimizer state. */
@@ -101,7 +115,8 @@ public final class StoredRows {
     public StoredRows copyRange(int fromIndex, int toIndex) {
         return toIndex - fromIndex == getCount()
                 ? this
-                : new StoredRows(shape, Arrays.copyOfRange(bytes, fromIndex * rowBytes, toIndex * rowBytes));
+                : new StoredRows(
+                        shape, Arrays.copyOfRange(bytes, fromIndex * rowBytes, toIndex * rowBytes), recentVersion);
     }
 
     public ByteString toByteString() {
@@ -110,6 +125,24 @@ public final class StoredRows {
 
     public void writeRows(int fromIndex, int count, ByteBuffer target) {
         target.put(bytes, fromIndex * rowBytes, count * rowBytes);
+    }
+
+    /** Returns whether the row at {@code offset} of {@code memory} has the key. */
+    static boolean matchesKey(RowShape shape, MemorySegment memory, long offset, long hash, int feature) {
+        return memory.get(ValueLayout.JAVA_BYTE, offset + shape.getFeatureOffset()) - 1 == feature
+                && KeyBatch.hashKey(feature, memory.get(INT64, offset)) == hash;
+    }
+
+    void writeRow(int index, MemorySegment target, long offset) {
+        MemorySegment.copy(bytes, index * rowBytes, target, ValueLayout.JAVA_BYTE, offset, rowBytes);
+    }
+
+    long getRecentVersion() {
+        return recentVersion;
+    }
+
+    StoredRows withRecentVersion(long version) {
+        return new StoredRows(shape, bytes, version);
     }
 
     RowShape getShape() {
@@ -145,10 +178,17 @@ public final class StoredRows {
         return new StoredRows(newShape, converted);
     }
 
+    StoredRows mergeRows(StoredRows added) {
+        return mergeRows(new int[0], added);
+    }
+
     /** Returns these rows without those at the ascending {@code removedIndexes}, and with {@code added}. */
     StoredRows mergeRows(int[] removedIndexes, StoredRows added) {
         if (removedIndexes.length + added.getCount() == 0) {
             return this;
+        }
+        if (getCount() == 0) {
+            return added;
         }
         var merged = new byte[bytes.length - removedIndexes.length * rowBytes + added.bytes.length];
         ByteBuffer target = ByteBuffer.wrap(merged);

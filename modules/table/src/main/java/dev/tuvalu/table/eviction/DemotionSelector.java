@@ -30,6 +30,9 @@ public final class DemotionSelector {
 
     private static final int ROW_INDEX_BITS = 24;
 
+    /** A row with this many events may be idle 16 times as long as a row with one. */
+    private static final int MAX_COUNTED_EVENTS = 256;
+
     private MemoryShare share = new MemoryShare(Long.MAX_VALUE, 1);
     private boolean isActive;
 
@@ -59,7 +62,7 @@ public final class DemotionSelector {
         if (!isActive) {
             return;
         }
-        share = new MemoryShare(memoryCapacity, segmentCount);
+        share = MemoryShare.createForTable(memoryCapacity, segmentCount, table.getDormantRowCount());
         if (growths.length != segmentCount) {
             growths = new int[segmentCount];
             overflowCounts = new int[segmentCount];
@@ -152,6 +155,12 @@ public final class DemotionSelector {
         return fullest;
     }
 
+    /** The highest rank is demoted first. Of two equally idle rows, that with more events is likelier to get the next one. */
+    private static long rankRow(long idleMillis, long eventCount) {
+        double weight = Math.sqrt((double) MAX_COUNTED_EVENTS / Math.clamp(eventCount, 1, MAX_COUNTED_EVENTS));
+        return Math.clamp((long) (idleMillis * weight), 0, Long.MAX_VALUE >> ROW_INDEX_BITS);
+    }
+
     private int demoteRows(
             ShardTable table,
             int number,
@@ -166,9 +175,8 @@ public final class DemotionSelector {
         for (int rowIndex = 0, count = 0; count < idleOrder.length; rowIndex++) {
             long row = segment.getRowAddress(rowIndex);
             if (format.getFeature(row) != RowFormat.NO_FEATURE) {
-                long idleMillis =
-                        Math.clamp(clockMillis - format.getUpdateMillis(row), 0, Long.MAX_VALUE >> ROW_INDEX_BITS);
-                idleOrder[count++] = idleMillis << ROW_INDEX_BITS | rowIndex;
+                long rank = rankRow(clockMillis - format.getUpdateMillis(row), format.getEventCount(row));
+                idleOrder[count++] = rank << ROW_INDEX_BITS | rowIndex;
             }
         }
         Arrays.sort(idleOrder);

@@ -4,13 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.proto.DormantChanges;
 import dev.tuvalu.table.ShardTable;
+import dev.tuvalu.table.dormant.DormantSegment;
 import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.dormant.RewritePolicy;
 import dev.tuvalu.table.dormant.StoredRows;
 import dev.tuvalu.table.eviction.DormantInput.RowKey;
 import java.nio.ByteBuffer;
@@ -113,7 +117,8 @@ public final class DormantEdit {
             segments.add((int) row.getHash(0) & segmentMask);
         }
         segments.forEachEntry((segment, evictedCount) -> {
-            if (requireNonNull(tier).hasReclaimableSpace(segment, evictedCount)) {
+            if (RewritePolicy.hasReclaimableSpace(
+                    getSegment(segment), requireNonNull(tier).getShape(), evictedCount)) {
                 input.rewrittenSegments.add(segment);
             }
         });
@@ -152,13 +157,15 @@ public final class DormantEdit {
                 .addAllRewrittenSegments(input.rewrittenSegments)
                 .setSalt(random.nextLong());
         ByteString.Output features = ByteString.newOutput();
+        ByteString.Output levels = ByteString.newOutput();
         for (StoredRows row : Iterables.concat(promotedRows.values(), removedRows.values())) {
             features.write(row.getFeature(0));
+            levels.write(getSegment((int) row.getHash(0) & segmentMask).findLevel(row));
             changes.addRemovedEventCounts(row.getEventCount(0))
                     .getRemovedKeysBuilder()
                     .addIds(row.getId(0));
         }
-        changes.getRemovedKeysBuilder().setFeatures(features.toByteString());
+        changes.setRemovedLevels(levels.toByteString()).getRemovedKeysBuilder().setFeatures(features.toByteString());
         addedRows.sort((first, second) -> first.segment() != second.segment()
                 ? Integer.compare(first.segment(), second.segment())
                 : StoredRows.compareKeys(
@@ -169,7 +176,22 @@ public final class DormantEdit {
         ByteBuffer added = ByteBuffer.allocate(addedRows.size() * rowBytes);
         addedRows.forEach(entry -> entry.row().writeRows(0, 1, added));
         return changes.setAddedRows(UnsafeByteOperations.unsafeWrap(added.flip()))
+                .addAllAppendedSegments(listAppendedSegments())
                 .build();
+    }
+
+    private List<Integer> listAppendedSegments() {
+        Multiset<Integer> addedCounts = LinkedHashMultiset.create(Lists.transform(addedRows, AddedRow::segment));
+        return addedCounts.elementSet().stream()
+                .filter(segment -> tier != null
+                        && !input.rewrittenSegments.contains(segment)
+                        && RewritePolicy.appendsRows(
+                                getSegment(segment), tier.getShape(), addedCounts.count(segment), input.isNearCapacity))
+                .toList();
+    }
+
+    private DormantSegment getSegment(int segment) {
+        return requireNonNull(tier).getSegment(segment);
     }
 
     private static List<StoredRows> excludeKeys(List<StoredRows> rows, KeyBatch keys) {

@@ -38,6 +38,9 @@ public final class DormantInput {
 
     final Set<Integer> rewrittenSegments = new TreeSet<>();
 
+    /** Whether the table has more than half of its row capacity. */
+    boolean isNearCapacity;
+
     /** False if {@link #obsoleteRows} covers only some segments of the replaced range. */
     public boolean isRangeComplete = true;
 

@@ -28,10 +28,10 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Reads the {@link DormantInput} of an owner's next step. The table must not change until that step is encoded, and every step
@@ -72,6 +72,10 @@ public final class DormantLoader {
         /** Their results are one and the same collector. */
         final List<CompletableFuture<IdleRowCollector>> idleScans = new ArrayList<>();
 
+        Load(RowLimit limit) {
+            input.isNearCapacity = limit.rowCount() > limit.getLimit() / 2;
+        }
+
         DormantInput collectResults() {
             for (DormantRead read : reads) {
                 StoredRows row = read.getResult();
@@ -105,7 +109,7 @@ public final class DormantLoader {
         if (tier == null || !table.hasUsedDisk()) {
             return completedFuture(new DormantInput());
         }
-        var load = new Load();
+        var load = new Load(limit);
         int missCount = tier.getRowCount() == 0 ? 0 : findRows(table, tier, keys, load);
 
         scanExpiredRows(table, tier, clockMillis, load);
@@ -120,7 +124,7 @@ public final class DormantLoader {
         if (tier == null || !table.hasUsedDisk()) {
             return completedFuture(new DormantInput());
         }
-        var load = new Load();
+        var load = new Load(limit);
         findRows(table, tier, RowOperations.decodeKeys(operation.getDeletedKeys()), load);
         int missCount = findRows(
                 table, tier, RowOperations.decodeKeys(operation.getWrittenRows().getKeys()), load);
@@ -191,7 +195,7 @@ public final class DormantLoader {
                 // Even without an expired row, because the overdue one may be a removed row.
                 load.input.rewrittenSegments.add(segment);
                 load.obsoleteScans.add(
-                        tier.scanRows(segment, 0, MAX_HASH, rows -> selectExpiredRows(rows, clockMillis)));
+                        tier.scanLevels(segment, 0, MAX_HASH, levels -> selectExpiredRows(levels, clockMillis)));
             } else if (needsPendingScan(tier, segment, clockMillis)) {
                 scannedCount += tier.getSegment(segment).getRowCount();
                 load.obsoleteScans.add(scanPendingSegment(tier, segment, clockMillis));
@@ -210,8 +214,8 @@ public final class DormantLoader {
     /** The next scan follows after one cycle of the shortest TTL, or once a returned row is overdue, because the step may keep it. */
     private CompletableFuture<List<StoredRows>> scanPendingSegment(DormantTier tier, int segment, long clockMillis) {
         long cycleMillis = Longs.min(ttlMillisByFeature) / TombstoneSelector.SCANS_PER_TTL;
-        return tier.scanRows(segment, 0, MAX_HASH, rows -> {
-            List<StoredRows> expiredRows = selectExpiredRows(rows, clockMillis);
+        return tier.scanLevels(segment, 0, MAX_HASH, levels -> {
+            List<StoredRows> expiredRows = selectExpiredRows(levels, clockMillis);
             long minExpiryMillis = expiredRows.stream()
                     .mapToLong(row -> row.getUpdateMillis(0) + ttlMillisByFeature[row.getFeature(0)])
                     .min()
@@ -221,10 +225,11 @@ public final class DormantLoader {
         });
     }
 
-    private List<StoredRows> selectExpiredRows(StoredRows rows, long clockMillis) {
-        IntPredicate isExpired =
-                index -> clockMillis - rows.getUpdateMillis(index) > ttlMillisByFeature[rows.getFeature(index)];
-        return selectRows(rows, isExpired).toList();
+    private List<StoredRows> selectExpiredRows(List<StoredRows> levels, long clockMillis) {
+        return selectRows(
+                levels,
+                rows -> index ->
+                        clockMillis - rows.getUpdateMillis(index) > ttlMillisByFeature[rows.getFeature(index)]);
     }
 
     private boolean hasOverdueRow(DormantSegment segment, long clockMillis) {
@@ -245,11 +250,8 @@ public final class DormantLoader {
             DormantSegment segment = tier.getSegment(number);
             if (segment.getRowCount() > 0 && KeyRanges.overlapsSegment(range, number, segmentCount)) {
                 scannedCount += segment.estimateRowCount(range.getMinHash(), range.getMaxHash());
-                load.obsoleteScans.add(tier.scanRows(
-                        number,
-                        range.getMinHash(),
-                        range.getMaxHash(),
-                        rows -> selectRows(rows, _ -> true).toList()));
+                load.obsoleteScans.add(tier.scanLevels(
+                        number, range.getMinHash(), range.getMaxHash(), levels -> selectRows(levels, _ -> _ -> true)));
             }
         }
         load.input.rangeEndSegment = number;
@@ -276,13 +278,16 @@ public final class DormantLoader {
                 ? (long) (rowCount * IdleRowSampler.OLDEST_FRACTION)
                 : IdleRowSampler.computeOldestCount(rowCount);
         var collector = new IdleRowCollector((int) Math.max(evictionCount, idleCount));
-        segments.forEach(segment -> load.idleScans.add(tier.scanRows(segment, 0, MAX_HASH, collector::addRows)));
+        segments.forEach(segment -> load.idleScans.add(tier.scanLevels(segment, 0, MAX_HASH, collector::addLevels)));
     }
 
-    private static Stream<StoredRows> selectRows(StoredRows rows, IntPredicate isSelected) {
-        return IntStream.range(0, rows.getCount())
-                .filter(isSelected)
-                .mapToObj(index -> rows.copyRange(index, index + 1));
+    private static List<StoredRows> selectRows(
+            List<StoredRows> levels, Function<StoredRows, IntPredicate> createFilter) {
+        return levels.stream()
+                .flatMap(rows -> IntStream.range(0, rows.getCount())
+                        .filter(createFilter.apply(rows))
+                        .mapToObj(index -> rows.copyRange(index, index + 1)))
+                .toList();
     }
 
     private static CompletableFuture<DormantInput> startReads(DormantTier tier, Load load) {

@@ -19,7 +19,12 @@ final class IdleRowCollector {
         this.maxCount = maxCount;
     }
 
-    synchronized IdleRowCollector addRows(StoredRows rows) {
+    IdleRowCollector addLevels(List<StoredRows> levels) {
+        levels.forEach(this::addRows);
+        return this;
+    }
+
+    private synchronized void addRows(StoredRows rows) {
         for (int index = 0; index < rows.getCount(); index++) {
             long rank = EvictionSelector.computeRank(rows, index);
             if (highestFirst.size() == maxCount && rank < highestFirst.element().rank()) {
@@ -29,7 +34,6 @@ final class IdleRowCollector {
                 highestFirst.add(new RankedRow(rank, rows.copyRange(index, index + 1)));
             }
         }
-        return this;
     }
 
     /** Returns single rows in ascending order of rank. */

@@ -1,5 +1,6 @@
 package dev.tuvalu.table.memory;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.math.LongMath;
@@ -9,6 +10,7 @@ import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.dormant.DormantDisk;
 import dev.tuvalu.table.dormant.DormantTier;
 import dev.tuvalu.table.dormant.FilterMemory;
+import dev.tuvalu.table.dormant.RowCache;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
@@ -39,6 +41,8 @@ public final class TableMemory implements AutoCloseable {
     private static final class Region {
         final FreeExtents freeExtents = new FreeExtents();
         long nextSlabBytes = Slab.MIN_SIZE_BYTES;
+        long usedBytes;
+        long peakBytes;
     }
 
     private final class Filters implements FilterMemory {
@@ -69,9 +73,15 @@ public final class TableMemory implements AutoCloseable {
     private final Region filterRegion = new Region();
     private final Region skipRecordRegion = new Region();
     private final @Nullable DormantDisk disk;
+    private final CacheLimits cacheLimits;
     private final AtomicLong hugePageBytes = new AtomicLong();
     private volatile long usedBytes;
     private volatile long skipRecordBytes;
+
+    /** The sum of the regions' peaks, without the skip records, which is about their physical memory. */
+    private volatile long peakBytes;
+
+    private volatile @Nullable RowCache cache;
     private volatile boolean closed;
 
     /** Creates a pool without a limit. */
@@ -81,15 +91,20 @@ public final class TableMemory implements AutoCloseable {
 
     /** Creates a pool that hands out at most {@code limitBytes}, or any amount if that is 0. */
     public TableMemory(long limitBytes) {
-        this(limitBytes, null);
+        this(limitBytes, null, CacheLimits.createFixed(0));
     }
 
-    /** Creates a pool without a limit, whose tables keep their dormant rows on {@code disk}. */
+    /** Creates a pool without a limit, whose tables keep their dormant rows on {@code disk}, and cache few of them. */
     public TableMemory(DormantDisk disk) {
-        this(0, disk);
+        this(disk, CacheLimits.createShared(0));
     }
 
-    private TableMemory(long limitBytes, @Nullable DormantDisk disk) {
+    public TableMemory(DormantDisk disk, CacheLimits cacheLimits) {
+        this(0, disk, cacheLimits);
+    }
+
+    private TableMemory(long limitBytes, @Nullable DormantDisk disk, CacheLimits cacheLimits) {
+        this.cacheLimits = cacheLimits;
         this.disk = disk;
         this.limitBytes = limitBytes;
         List<Slab> slabsToFree = slabs;
@@ -100,11 +115,28 @@ public final class TableMemory implements AutoCloseable {
         return Optional.ofNullable(disk);
     }
 
-    /** Creates the tier of a new table; null without a disk. */
-    public @Nullable DormantTier createTier(int shard, TableLayout layout) {
-        return disk == null
-                ? null
-                : new DormantTier(shard, layout.segmentCount(), layout.getRowShape(), disk, new Filters());
+    /** Returns the cache of dormant rows, which exists from the first tier on. */
+    public Optional<RowCache> getCache() {
+        return Optional.ofNullable(cache);
+    }
+
+    /** Creates the tier of a new table; null without a disk. All tiers have rows of one size. */
+    public synchronized @Nullable DormantTier createTier(int shard, TableLayout layout) {
+        if (disk == null) {
+            return null;
+        }
+        RowCache rows = getCache()
+                .orElseGet(() -> new RowCache(
+                        layout.getRowBytes(),
+                        new SpareMemory(cacheLimits, () -> peakBytes, disk::getUsedBytes),
+                        cacheLimits.resizer()));
+        checkArgument(
+                rows.getRowBytes() == layout.getRowBytes(),
+                "layout has rows of %s bytes; expected %s",
+                layout.getRowBytes(),
+                rows.getRowBytes());
+        cache = rows;
+        return new DormantTier(shard, layout.segmentCount(), layout.getRowShape(), disk, new Filters(), rows);
     }
 
     /**
@@ -183,6 +215,12 @@ public final class TableMemory implements AutoCloseable {
             skipRecordBytes += changeBytes;
         } else {
             usedBytes += changeBytes;
+            region.usedBytes += changeBytes;
+            if (region.usedBytes > region.peakBytes) {
+                peakBytes += region.usedBytes - region.peakBytes;
+                region.peakBytes = region.usedBytes;
+                getCache().filter(rows -> rows.getSizeBytes() > 0).ifPresent(RowCache::adjustSize);
+            }
         }
     }
 
