@@ -87,7 +87,7 @@ public final class PublicServer implements AutoCloseable {
                 settings.security().tls(),
                 new HttpDispatcher(routes, admission),
                 admission,
-                grpcServices.getSheddableOperations());
+                grpcServices.getMethodsByPath());
         ioThreads = new MultiThreadIoEventLoopGroup(
                 settings.ioThreadCount(),
                 new DefaultThreadFactory("tuvalu-api", true),

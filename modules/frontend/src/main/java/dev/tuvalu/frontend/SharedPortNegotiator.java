@@ -6,11 +6,10 @@ import dev.tuvalu.core.security.AnonymousMemory;
 import dev.tuvalu.core.security.TlsSettings;
 import dev.tuvalu.frontend.admission.Admission;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
+import dev.tuvalu.frontend.grpc.GrpcCall;
 import dev.tuvalu.frontend.grpc.GrpcStreams;
 import dev.tuvalu.frontend.http.HttpConnection;
 import dev.tuvalu.frontend.http.HttpDispatcher;
-import dev.tuvalu.frontend.operation.Operation;
-import io.grpc.Attributes;
 import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalProtocolNegotiationEvent;
 import io.grpc.netty.InternalProtocolNegotiator;
@@ -45,18 +44,18 @@ final class SharedPortNegotiator implements InternalProtocolNegotiator.ProtocolN
     private final @Nullable SslContext sslContext;
     private final HttpDispatcher dispatcher;
     private final Admission admission;
-    private final Map<String, Operation<?, ?>> sheddableOperations;
+    private final Map<String, GrpcCall.Method<?, ?>> methodsByPath;
     private final AnonymousMemory anonymousMemory = new AnonymousMemory();
 
     SharedPortNegotiator(
             Optional<TlsSettings> tls,
             HttpDispatcher dispatcher,
             Admission admission,
-            Map<String, Operation<?, ?>> sheddableOperations) {
+            Map<String, GrpcCall.Method<?, ?>> methodsByPath) {
         sslContext = tls.map(SharedPortNegotiator::createSslContext).orElse(null);
         this.dispatcher = dispatcher;
         this.admission = admission;
-        this.sheddableOperations = sheddableOperations;
+        this.methodsByPath = methodsByPath;
     }
 
     @Override
@@ -136,10 +135,8 @@ final class SharedPortNegotiator implements InternalProtocolNegotiator.ProtocolN
                         context.name(),
                         null,
                         InternalProtocolNegotiators.serverPlaintext().newHandler(grpcHandler));
-                var connection = new GrpcStreams(grpcHandler, context.channel(), guard, admission, sheddableOperations);
-                context.fireUserEventTriggered(InternalProtocolNegotiationEvent.withAttributes(
-                        InternalProtocolNegotiationEvent.getDefault(),
-                        Attributes.newBuilder().set(GrpcStreams.KEY, connection).build()));
+                var _ = new GrpcStreams(grpcHandler, context.channel(), guard, admission, methodsByPath);
+                context.fireUserEventTriggered(InternalProtocolNegotiationEvent.getDefault());
             } else {
                 // The last handler buffers the writes of gRPC until its handshake ends.
                 pipeline.removeLast();

@@ -7,7 +7,6 @@ import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.tuvalu.api.ErrorMessages;
-import dev.tuvalu.api.GrpcErrors;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.ScoreBatchRequest;
 import dev.tuvalu.frontend.admission.Admission;
@@ -15,20 +14,17 @@ import dev.tuvalu.frontend.admission.BulkExecutor;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
 import dev.tuvalu.frontend.operation.Operation;
 import dev.tuvalu.frontend.operation.OperationCall;
-import io.grpc.Metadata;
-import io.grpc.ServerCall;
-import io.grpc.Status;
 import java.io.IOException;
 
 /** Serves one call of an operation as a unary gRPC method. Its body is one length-prefixed message. */
 public final class GrpcCall<Q extends Message, R extends Message> extends OperationCall<Q, R> {
     /** A uint8 that is 1 for a compressed message, and the message's big-endian uint32 length. */
-    private static final int PREFIX_BYTES = Byte.BYTES + Integer.BYTES;
+    static final int PREFIX_BYTES = Byte.BYTES + Integer.BYTES;
 
     /** An operation with the type, the parser and the size limit of its request. */
-    record Method<Q extends Message, R extends Message>(
+    public record Method<Q extends Message, R extends Message>(
             Operation<Q, R> operation, Descriptor requestType, Parser<Q> parser, int maxMessageBytes) {
-        Method {
+        public Method {
             parser = DiscardUnknownFieldsParser.wrap(parser);
         }
 
@@ -38,22 +34,25 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
     }
 
     private final Method<Q, R> method;
-    private final ServerCall<Q, R> call;
+    private final GrpcResponder responder;
+    private final int streamId;
     private volatile long responseNanos;
     private volatile boolean hasResponse;
 
-    GrpcCall(Method<Q, R> method, ServerCall<Q, R> call, Admission admission, ConnectionGuard connection) {
+    GrpcCall(
+            Method<Q, R> method,
+            GrpcResponder responder,
+            int streamId,
+            Admission admission,
+            ConnectionGuard connection) {
         super(
                 method.operation(),
                 admission,
                 connection,
                 method.isScoreBatch() ? BulkExecutor.MAX_INLINE_BATCH_BYTES : BulkExecutor.MAX_INLINE_BYTES);
         this.method = method;
-        this.call = call;
-    }
-
-    static void closeWithError(ServerCall<?, ?> call, TuvaluException error) {
-        call.close(GrpcErrors.toStatus(error), GrpcErrors.createTrailers(error));
+        this.responder = responder;
+        this.streamId = streamId;
     }
 
     /** Returns whether the response was handed to the connection before {@code nanos}. */
@@ -75,7 +74,7 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
         return !completeBody.isEmpty() && completeBody.byteAt(0) != 0;
     }
 
-    /** gRPC has already refused every grpc-encoding but gzip and identity. */
+    /** No call starts with a grpc-encoding other than gzip and identity. */
     @Override
     public Q decodeRequest(ByteString completeBody) throws IOException {
         if (completeBody.size() != PREFIX_BYTES + readMessageLength(completeBody)) {
@@ -99,14 +98,12 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
     public void sendResponse(Q request, R response) {
         responseNanos = System.nanoTime();
         hasResponse = true;
-        call.sendHeaders(new Metadata());
-        call.sendMessage(response);
-        call.close(Status.OK, new Metadata());
+        responder.sendMessage(streamId, response);
     }
 
     @Override
     public void sendError(TuvaluException error) {
-        closeWithError(call, error);
+        responder.sendError(streamId, error);
     }
 
     private static long readMessageLength(ByteString body) {

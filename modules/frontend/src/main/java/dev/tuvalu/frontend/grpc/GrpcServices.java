@@ -2,6 +2,8 @@ package dev.tuvalu.frontend.grpc;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import dev.tuvalu.api.ErrorMessages;
+import dev.tuvalu.api.GrpcErrors;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.AdminGrpc;
@@ -38,7 +40,7 @@ public final class GrpcServices {
     private final Operations operations;
     private final AccessControl access;
     private final int maxMessageBytes;
-    private final Map<String, Operation<?, ?>> sheddableOperations = new HashMap<>();
+    private final Map<String, GrpcCall.Method<?, ?>> methodsByPath = new HashMap<>();
     private final HealthStatusManager health = new HealthStatusManager();
 
     public GrpcServices(Operations operations, AccessControl access, int maxMessageBytes) {
@@ -90,9 +92,9 @@ public final class GrpcServices {
                 protectReflection(ProtoReflectionService.newInstance()));
     }
 
-    /** Returns the sheddable operations of {@link #createDefinitions} by their HTTP/2 paths. */
-    public Map<String, Operation<?, ?>> getSheddableOperations() {
-        return Map.copyOf(sheddableOperations);
+    /** Returns the operations of {@link #createDefinitions} by their HTTP/2 paths. */
+    public Map<String, GrpcCall.Method<?, ?>> getMethodsByPath() {
+        return Map.copyOf(methodsByPath);
     }
 
     public void updateHealth(boolean isReady) {
@@ -106,7 +108,7 @@ public final class GrpcServices {
         return bindMethod(descriptor, operation, maxMessageBytes);
     }
 
-    /** The {@link GrpcStreams} receives the message and the end of the call, so gRPC's listener has no work. */
+    /** {@link GrpcStreams} serves the calls, so the definition only describes the method for reflection. */
     @SuppressWarnings("unchecked") // The prototype has the type of the request.
     private <Q extends Message, R extends Message> ServerMethodDefinition<Q, R> bindMethod(
             MethodDescriptor<Q, R> descriptor, Operation<Q, R> operation, int maxRequestBytes) {
@@ -114,14 +116,18 @@ public final class GrpcServices {
                 ((PrototypeMarshaller<Q>) descriptor.getRequestMarshaller()).getMessagePrototype());
         var method = new GrpcCall.Method<>(
                 operation, prototype.getDescriptorForType(), (Parser<Q>) prototype.getParserForType(), maxRequestBytes);
-        if (operation.isSheddable()) {
-            sheddableOperations.put("/" + descriptor.getFullMethodName(), operation);
-        }
-        return ServerMethodDefinition.create(descriptor, (call, headers) -> {
-            Objects.requireNonNull(call.getAttributes().get(GrpcStreams.KEY))
-                    .startCall(method, call, headers.get(AUTHORIZATION_KEY));
-            return new ServerCall.Listener<>() {};
-        });
+        methodsByPath.put("/" + descriptor.getFullMethodName(), method);
+        return ServerMethodDefinition.create(
+                descriptor,
+                (call, _) -> refuseCall(
+                        call,
+                        ErrorMessages.createInvalidArgument(
+                                "headers", "repeat content-type or grpc-encoding; expected each at most once")));
+    }
+
+    private static <Q> ServerCall.Listener<Q> refuseCall(ServerCall<Q, ?> call, TuvaluException error) {
+        call.close(GrpcErrors.toStatus(error), GrpcErrors.createTrailers(error));
+        return new ServerCall.Listener<>() {};
     }
 
     private ServerServiceDefinition protectReflection(BindableService service) {
@@ -132,8 +138,7 @@ public final class GrpcServices {
                 try {
                     access.checkAccess(AccessControl.Level.OPEN_ON_LOOPBACK, headers.get(AUTHORIZATION_KEY));
                 } catch (TuvaluException error) {
-                    GrpcCall.closeWithError(call, error);
-                    return new ServerCall.Listener<>() {};
+                    return refuseCall(call, error);
                 }
                 return next.startCall(call, headers);
             }

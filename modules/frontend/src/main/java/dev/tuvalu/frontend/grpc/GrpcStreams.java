@@ -1,21 +1,21 @@
 package dev.tuvalu.frontend.grpc;
 
+import static dev.tuvalu.frontend.grpc.GrpcResponder.GRPC_CONTENT_TYPE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.protobuf.Message;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.frontend.admission.Admission;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
-import dev.tuvalu.frontend.operation.Operation;
-import io.grpc.Attributes;
-import io.grpc.ServerCall;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
@@ -23,6 +23,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.AsciiString;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayList;
@@ -31,12 +32,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Receives the streams of one gRPC connection, and the bodies of its operations. It listens to HTTP/2 frames, because
- * grpc-java buffers a message where no limit can see it. Confined to the I/O thread, on which gRPC starts a call while
- * this listener is passing its headers on.
+ * Receives the streams of one gRPC connection. It serves the calls of operations from their HTTP/2 frames, because grpc-java buffers a
+ * message where no limit can see it, and passes on health checks, reflection and malformed calls. Confined to the I/O thread.
  */
 public final class GrpcStreams extends Http2FrameListenerDecorator {
-    public static final Attributes.Key<GrpcStreams> KEY = Attributes.Key.create("connection");
 
     /** Above the Java client's limit, so that it never queues a call. */
     public static final int MAX_STREAMS = 5000;
@@ -46,6 +45,8 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
 
     /** All requests of one health or reflection stream, which need no token. */
     public static final int MAX_SERVICE_REQUEST_BYTES = 16 << 10;
+
+    private static final AsciiString GRPC_ENCODING = AsciiString.cached("grpc-encoding");
 
     /** A started stream without a call belongs to the health or reflection service. */
     private static final class Stream {
@@ -62,13 +63,17 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
     private final Http2ConnectionHandler handler;
     private final ConnectionGuard guard;
     private final Admission admission;
-    private final Map<String, Operation<?, ?>> sheddableOperations;
+    private final Map<String, GrpcCall.Method<?, ?>> methodsByPath;
     private final ConnectionBacklog backlog = new ConnectionBacklog(System.nanoTime());
     private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
-    private Stream startingStream = new Stream();
 
     /** Created with the first stream, when the handler has joined the pipeline. */
     private @Nullable StreamShedder shedder;
+
+    private @Nullable GrpcResponder responder;
+
+    /** The handler flushes after each read, so a response that is written during one needs no task for that. */
+    private boolean isReadingBody;
 
     /** Installs itself in front of the frame listener of {@code handler}. */
     public GrpcStreams(
@@ -76,12 +81,12 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
             Channel channel,
             ConnectionGuard guard,
             Admission admission,
-            Map<String, Operation<?, ?>> sheddableOperations) {
+            Map<String, GrpcCall.Method<?, ?>> methodsByPath) {
         super(handler.decoder().frameListener());
         this.handler = handler;
         this.guard = guard;
         this.admission = admission;
-        this.sheddableOperations = sheddableOperations;
+        this.methodsByPath = methodsByPath;
         handler.decoder().frameListener(this);
         // Otherwise the buffer of partly received frames grows by 16 reads, and is copied each time that it does.
         handler.setDiscardAfterReads(1);
@@ -104,22 +109,6 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
         var _ = channel.closeFuture().addListener(_ -> timer.cancel(false));
     }
 
-    /** Authenticates the call whose headers are being passed on. */
-    <Q extends Message, R extends Message> void startCall(
-            GrpcCall.Method<Q, R> method, ServerCall<Q, R> call, @Nullable String authorization) {
-        try {
-            admission.access.checkScope(method.operation().getScope(), authorization);
-        } catch (TuvaluException error) {
-            startingStream.isStarted = false;
-            GrpcCall.closeWithError(call, method.operation().recordFailure(error));
-            return;
-        }
-        guard.markAuthenticated();
-        startingStream.call = new GrpcCall<>(method, call, admission, guard);
-        startingStream.backlogWeight = method.isScoreBatch() ? Limits.SCORE_BATCH_WEIGHT : 1;
-        backlog.addCall(startingStream.backlogWeight);
-    }
-
     @Override
     public void onHeadersRead(
             ChannelHandlerContext context,
@@ -132,24 +121,29 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
             boolean isLast)
             throws Http2Exception {
         if (shedder == null) {
-            shedder = new StreamShedder(handler, context, admission, backlog);
+            responder = new GrpcResponder(handler.encoder(), context, this::scheduleFlush);
+            shedder = new StreamShedder(handler, context, responder, admission, backlog);
         }
         if (!streams.containsKey(streamId)) {
             var stream = new Stream();
             streams.put(streamId, stream);
             admission.streamCount.incrementAndGet();
+            GrpcCall.Method<?, ?> method = findMethod(headers);
             StreamShedder.Starter starter = () -> {
-                stream.isStarted = true;
-                startingStream = stream;
-                super.onHeadersRead(context, streamId, headers, dependency, weight, isExclusive, padding, false);
+                if (method != null) {
+                    startCall(stream, streamId, method, headers);
+                } else {
+                    stream.isStarted = true;
+                    super.onHeadersRead(context, streamId, headers, dependency, weight, isExclusive, padding, false);
+                }
             };
-            Operation<?, ?> shedOperation = shedder.isOverloaded() && !guard.isAnonymous()
-                    ? sheddableOperations.get(String.valueOf(headers.path()))
-                    : null;
-            if (shedOperation == null) {
-                shedder.admitStream(streamId, starter);
+            if (shedder.isOverloaded()
+                    && !guard.isAnonymous()
+                    && method != null
+                    && method.operation().isSheddable()) {
+                shedder.shedStream(streamId, method.operation(), starter);
             } else {
-                shedder.shedStream(streamId, shedOperation, starter);
+                shedder.admitStream(streamId, starter);
             }
             // The stream's request is charged in advance, in case it belongs to a service that keeps it.
             guard.chargeIfAnonymous(STREAM_BYTES + MAX_SERVICE_REQUEST_BYTES);
@@ -186,8 +180,48 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
         if (isLast) {
             leaveBacklog(stream, true);
         }
-        stream.call.appendBody(data, isLast);
+        isReadingBody = true;
+        try {
+            stream.call.appendBody(data, isLast);
+        } finally {
+            isReadingBody = false;
+        }
         return sizeBytes + padding;
+    }
+
+    /** Returns null unless the headers begin a well-formed call of an operation. */
+    private GrpcCall.@Nullable Method<?, ?> findMethod(Http2Headers headers) {
+        CharSequence contentType = headers.get(HttpHeaderNames.CONTENT_TYPE);
+        CharSequence encoding = headers.get(GRPC_ENCODING);
+        boolean isWellFormed = HttpMethod.POST.asciiName().contentEquals(headers.method())
+                && AsciiString.regionMatches(contentType, true, 0, GRPC_CONTENT_TYPE, 0, GRPC_CONTENT_TYPE.length())
+                && (encoding == null
+                        || HttpHeaderValues.IDENTITY.contentEquals(encoding)
+                        || HttpHeaderValues.GZIP.contentEquals(encoding));
+        return isWellFormed ? methodsByPath.get(String.valueOf(headers.path())) : null;
+    }
+
+    /** Authenticates a call. Its stream stays unstarted if that fails. */
+    private void startCall(Stream stream, int streamId, GrpcCall.Method<?, ?> method, Http2Headers headers) {
+        GrpcResponder callResponder = Objects.requireNonNull(responder);
+        try {
+            admission.access.checkScope(
+                    method.operation().getScope(), Objects.toString(headers.get(HttpHeaderNames.AUTHORIZATION), null));
+        } catch (TuvaluException error) {
+            callResponder.sendError(streamId, method.operation().recordFailure(error));
+            return;
+        }
+        guard.markAuthenticated();
+        stream.isStarted = true;
+        stream.call = new GrpcCall<>(method, callResponder, streamId, admission, guard);
+        stream.backlogWeight = method.isScoreBatch() ? Limits.SCORE_BATCH_WEIGHT : 1;
+        backlog.addCall(stream.backlogWeight);
+    }
+
+    private void scheduleFlush() {
+        if (!isReadingBody) {
+            Objects.requireNonNull(shedder).scheduleFlush();
+        }
     }
 
     private void leaveBacklog(Stream stream, boolean hasMessage) {

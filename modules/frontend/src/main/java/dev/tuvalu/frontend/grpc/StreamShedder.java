@@ -4,13 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.GrpcErrors;
 import dev.tuvalu.frontend.admission.Admission;
 import dev.tuvalu.frontend.admission.LoadShedder;
 import dev.tuvalu.frontend.operation.Operation;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -22,7 +19,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 
 /**
- * Sheds the streams of one gRPC connection on their headers, before gRPC has spent anything on them. Confined to the
+ * Sheds the streams of one gRPC connection on their headers, before their messages are sent. Confined to the
  * I/O thread. The options that were measured are in journal/overload.md.
  *
  * <p>While the connection sheds, new streams start without a flow control window, so only admitted ones can send their
@@ -43,7 +40,7 @@ public final class StreamShedder {
     /** The streams that a connection may have while the node is at its limit. */
     private static final int RESERVED_STREAMS = 64;
 
-    /** Passes the headers of an admitted stream to gRPC. */
+    /** Starts the call of an admitted stream. */
     interface Starter {
         void startStream() throws Http2Exception;
     }
@@ -52,6 +49,7 @@ public final class StreamShedder {
 
     private final Http2ConnectionHandler handler;
     private final ChannelHandlerContext context;
+    private final GrpcResponder responder;
     private final Admission admission;
     private final ConnectionBacklog backlog;
     private final Http2Headers refusalTrailers;
@@ -64,20 +62,15 @@ public final class StreamShedder {
     StreamShedder(
             Http2ConnectionHandler handler,
             ChannelHandlerContext context,
+            GrpcResponder responder,
             Admission admission,
             ConnectionBacklog backlog) {
         this.handler = handler;
         this.context = context;
+        this.responder = responder;
         this.admission = admission;
         this.backlog = backlog;
-        refusalTrailers = new DefaultHttp2Headers()
-                .status("200")
-                .set("content-type", "application/grpc")
-                .setInt(
-                        "grpc-status",
-                        GrpcErrors.toStatus(admission.backlogOverload).getCode().value())
-                .set("grpc-message", admission.backlogOverload.getMessage())
-                .set(GrpcErrors.ERROR_CODE_KEY.name(), ErrorCode.OVERLOADED.name());
+        refusalTrailers = GrpcResponder.createErrorHeaders(admission.backlogOverload);
     }
 
     /** Records the arrival of a stream, and returns whether a sheddable one must go to {@link #shedStream}. */
@@ -162,8 +155,7 @@ public final class StreamShedder {
 
     private void refuseStream(int streamId, Operation<?, ?> operation) {
         operation.recordFailure(admission.backlogOverload);
-        var _ = handler.encoder().writeHeaders(context, streamId, refusalTrailers, 0, true, context.newPromise());
-        scheduleFlush();
+        responder.endStream(streamId, refusalTrailers);
     }
 
     private void grantWindow(Http2Stream stream) throws Http2Exception {
@@ -206,7 +198,7 @@ public final class StreamShedder {
     }
 
     /** Admits parked streams and flushes after the tasks that are already queued, so that they share one system call. */
-    private void scheduleFlush() {
+    void scheduleFlush() {
         if (!isFlushScheduled) {
             isFlushScheduled = true;
             context.executor().execute(() -> {
