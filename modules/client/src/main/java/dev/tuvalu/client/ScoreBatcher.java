@@ -32,8 +32,8 @@ final class ScoreBatcher {
 
     private static final long MAX_WINDOW_NANOS = 2_000_000;
 
-    /** 26 requests of 200 candidates, or under 2 ms of a replica's thread. The options are in journal/scoring-cost.md. */
-    private static final int MAX_BATCH_BYTES = 128 << 10;
+    /** 20 requests of 200 candidates, or about 2 ms of a replica's thread. The options are in journal/scoring-cost.md. */
+    private static final int MAX_BATCH_BYTES = 96 << 10;
 
     /** Above this dimension, a request's bytes stand for more work, so batches shrink in proportion. */
     private static final int FULL_BATCH_DIMENSION = 16;

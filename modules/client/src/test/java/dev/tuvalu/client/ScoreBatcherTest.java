@@ -120,7 +120,7 @@ class ScoreBatcherTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"16, 27", "32, 13", "256, 8"})
+    @CsvSource({"16, 20", "32, 10", "256, 8"})
     void sendsAFullBatchOnceBeforeItsTimerAndFailsItAsAWhole(int modelDimension, int batchSize) {
         dimension = modelDimension;
         List<CompletableFuture<ScoreResponse>> attempts = new ArrayList<>(List.of(openBatch()));

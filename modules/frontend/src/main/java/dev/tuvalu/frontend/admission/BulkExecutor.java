@@ -12,7 +12,7 @@ public final class BulkExecutor implements Executor, AutoCloseable {
     public static final int MAX_INLINE_BYTES = 48 << 10;
 
     /** Covers the Java client's score batches, for which two thread hops would cost a sixth of the work. */
-    public static final int MAX_INLINE_BATCH_BYTES = 160 << 10;
+    public static final int MAX_INLINE_BATCH_BYTES = 128 << 10;
 
     private final ThreadPoolExecutor pool;
 

@@ -1,5 +1,6 @@
 package dev.tuvalu.frontend.grpc;
 
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -85,7 +86,12 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
         if (isCompressed(completeBody)) {
             message = decompressBody(message, method.maxMessageBytes());
         }
-        reserveBytes(ParsedSize.estimateBytes(message, method.requestType(), method.maxMessageBytes()));
+        // Protobuf has a slower decoder for chunks, whose first use, typically in an overload, would also deoptimize the parsers.
+if (message.asReadOnlyByteBufferList().size() > 1) {
+reserveBytes(message.size());
+message = UnsafeByteOperations.unsafeWrap(message.toByteArray());
+}
+reserveBytes(ParsedSize.estimateBytes(message, method.requestType(), method.maxMessageBytes()));
         return method.parser().parseFrom(message);
     }
 
