@@ -1,6 +1,7 @@
 package dev.tuvalu.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.ScoreRequest;
 import java.time.Duration;
@@ -32,6 +33,16 @@ public final class ScoreRequestBuilder {
     @CanIgnoreReturnValue
     public ScoreRequestBuilder addCandidate(FeatureValues values) {
         candidates.addRow(values);
+        return this;
+    }
+
+    /**
+     * Adds one ID for every candidate, which costs the client and the replica less than single candidates do. {@code feature} is not one
+     * of the constructor's, which may be none.
+     */
+    @CanIgnoreReturnValue
+    public ScoreRequestBuilder addCandidateIds(String feature, long[] ids) {
+        request.addColumns(IdColumns.createPackedColumn(feature, ids));
         return this;
     }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
@@ -96,9 +97,9 @@ final class FakeCluster implements ClusterConnection {
     @Override
     public CompletableFuture<ScoreResponse> scoreCandidates(Topology.Node node, ScoreRequest request) {
         return completedFuture(ScoreResponse.newBuilder()
-                .addAllScores(Collections.nCopies(request.getColumns(1).getIdsCount(), 0.5f))
+                .addAllScores(Collections.nCopies(IdColumns.countIds(request.getColumns(1)), 0.5f))
                 .addAllPredictions(Collections.nCopies(
-                        request.getIncludePredictions() ? request.getColumns(1).getIdsCount() : 0, 0.5f))
+                        request.getIncludePredictions() ? IdColumns.countIds(request.getColumns(1)) : 0, 0.5f))
                 .setTokenReflected(true)
                 .setReplica(node.getName())
                 .build());

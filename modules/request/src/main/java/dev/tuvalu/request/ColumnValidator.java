@@ -22,6 +22,7 @@ record ColumnValidator(Schema schema) {
             if (sorted[feature] != null) {
                 throw createColumnError(schema.getFeature(feature), "is repeated");
             }
+            validatePackedIds(schema.getFeature(feature), column);
             validateNumbers(schema.getFeature(feature), column);
             validateStringIds(feature, column.getIdsCount(), column.getStringIdsList());
             sorted[feature] = column;
@@ -89,6 +90,17 @@ record ColumnValidator(Schema schema) {
                     feature,
                     "has %d %s; expected %d, the sum of id_counts"
                             .formatted(IdColumns.countIds(column), describeUnit(feature), sum));
+        }
+    }
+
+    private static void validatePackedIds(Schema.Feature feature, Column column) {
+        int sizeBytes = column.getPackedIds().size();
+        if (sizeBytes % Long.BYTES != 0) {
+            throw createColumnError(
+                    feature, "has packed_ids of %d bytes; expected a multiple of 8".formatted(sizeBytes));
+        }
+        if (sizeBytes > 0 && column.getIdsCount() + column.getStringIdsCount() > 0) {
+            throw createColumnError(feature, "has packed_ids and other IDs; expected one field");
         }
     }
 

@@ -73,6 +73,10 @@ public final class RequestValidator {
         validateIdCount("events", countIds(request.getColumnsList()));
         Column[] columns = columnValidator.sortColumns(request.getColumnsList());
         for (int feature = 0; feature < columns.length; feature++) {
+            // The routing hash reads only the other fields.
+            if (!columns[feature].getPackedIds().isEmpty()) {
+                throw createInvalidArgument("packed_ids", "is only for scoring requests; expected ids");
+            }
             ColumnValidator.validateValues(schema.getFeature(feature), columns[feature], eventCount, "event");
         }
         outcomeValidator.validateOutcomes(request, eventCount);

@@ -1,12 +1,12 @@
 package dev.tuvalu.frontend.grpc;
 
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.ScoreBatchRequest;
@@ -86,12 +86,13 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
         if (isCompressed(completeBody)) {
             message = decompressBody(message, method.maxMessageBytes());
         }
-        // Protobuf has a slower decoder for chunks, whose first use, typically in an overload, would also deoptimize the parsers.
-if (message.asReadOnlyByteBufferList().size() > 1) {
-reserveBytes(message.size());
-message = UnsafeByteOperations.unsafeWrap(message.toByteArray());
-}
-reserveBytes(ParsedSize.estimateBytes(message, method.requestType(), method.maxMessageBytes()));
+        // Protobuf has a slower decoder for chunks, whose first use, typically in an overload, would also deoptimize
+        // the parsers.
+        if (message.asReadOnlyByteBufferList().size() > 1) {
+            reserveBytes(message.size());
+            message = UnsafeByteOperations.unsafeWrap(message.toByteArray());
+        }
+        reserveBytes(ParsedSize.estimateBytes(message, method.requestType(), method.maxMessageBytes()));
         return method.parser().parseFrom(message);
     }
 

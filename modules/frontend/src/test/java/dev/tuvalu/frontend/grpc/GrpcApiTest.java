@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
@@ -16,6 +18,7 @@ import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreBatchRequest;
 import dev.tuvalu.api.v1.ScoreBatchResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.client.ClientSettings;
@@ -40,6 +43,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,6 +122,38 @@ class GrpcApiTest {
                         SCORE_REQUEST.toBuilder().setMaxWaitMs(-1).build()),
                 ErrorCode.INVALID_ARGUMENT,
                 "max_wait_ms: is 4294967295");
+    }
+
+    @Test
+    void acceptsPackedIdsUnlessTheyAreTruncatedOrMixedWithOthers() {
+        Column column = SCORE_REQUEST.getColumns(1);
+        Column packed = IdColumns.createPackedColumn(column.getFeature(), Longs.toArray(column.getIdsList()));
+        Function<Column.Builder, CompletableFuture<ScoreResponse>> score = replacement -> fixture.grpc.scoreCandidates(
+                SCORE_REQUEST.toBuilder().setColumns(1, replacement).build());
+
+        assertThat(IdColumns.convertToIds(packed)).isEqualTo(column);
+        assertThat(score.apply(packed.toBuilder())).succeedsWithin(TIMEOUT);
+        String prefix = "columns: feature \"%s\" has packed_ids ".formatted(column.getFeature());
+        assertFailure(
+                score.apply(
+                        packed.toBuilder().setPackedIds(packed.getPackedIds().substring(1))),
+                ErrorCode.INVALID_ARGUMENT,
+                prefix + "of");
+        assertFailure(score.apply(packed.toBuilder().addIds(1)), ErrorCode.INVALID_ARGUMENT, prefix + "and other IDs");
+        assertInvalid(
+                BATCH.toBuilder()
+                        .setColumns(
+                                0,
+                                IdColumns.createPackedColumn(BATCH.getColumns(0).getFeature(), new long[2])),
+                "packed_ids: is only for scoring");
+    }
+
+    @Test
+    void preservesAnErrorMessageWithAnyCharacters() {
+        fixture.node.precondition =
+                CompletableFuture.failedFuture(new TuvaluException(ErrorCode.STALE, "%41 + \"å\"\n\ud83d~"));
+
+        assertFailure(fixture.grpc.scoreCandidates(SCORE_REQUEST), ErrorCode.STALE, "%41 + \"å\"\n?~");
     }
 
     @Test

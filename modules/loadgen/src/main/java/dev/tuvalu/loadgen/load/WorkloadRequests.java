@@ -3,6 +3,7 @@ package dev.tuvalu.loadgen.load;
 import static dev.tuvalu.workload.Population.FEATURES;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -37,7 +38,7 @@ public final class WorkloadRequests {
     static ScoreRequest createScoreRequest(long[][] columns) {
         ScoreRequest.Builder request = ScoreRequest.newBuilder();
         for (int feature = 0; feature < columns.length; feature++) {
-            request.addColumns(createColumn(feature, columns[feature], columns[feature].length));
+            request.addColumns(IdColumns.createPackedColumn(FEATURES.get(feature), columns[feature]));
         }
         return request.build();
     }

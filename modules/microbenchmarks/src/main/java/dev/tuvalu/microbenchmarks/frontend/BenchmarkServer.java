@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import com.sun.management.ThreadMXBean;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
@@ -65,7 +66,7 @@ final class BenchmarkServer implements ScoringService, IngestService {
     @Override
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
         requestCount.increment();
-        int candidateCount = request.getColumns(request.getColumnsCount() - 1).getIdsCount();
+        int candidateCount = IdColumns.countIds(request.getColumns(request.getColumnsCount() - 1));
         long endNanos = System.nanoTime() + candidateCount * SCORING_NANOS_PER_CANDIDATE;
         var response = ScoreResponse.newBuilder().setReplica("replica-0").setDenseVersion(640);
         for (int candidate = 0; candidate < candidateCount; candidate++) {
