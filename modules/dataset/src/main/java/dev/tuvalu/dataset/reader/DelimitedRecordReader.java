@@ -4,12 +4,11 @@ import static dev.tuvalu.api.ErrorMessages.quoteValue;
 
 import com.google.common.collect.Iterables;
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.CsvRecordHandler;
-import de.siegmar.fastcsv.reader.FieldModifier;
 import dev.tuvalu.dataset.InvalidRowException;
 import dev.tuvalu.dataset.Notices;
+import dev.tuvalu.dataset.ReadAheadIterator;
 import dev.tuvalu.dataset.parser.DecimalNumbers;
+import dev.tuvalu.dataset.reader.DelimitedTokenizer.Tokens;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,9 +44,8 @@ final class DelimitedRecordReader implements RecordReader {
     private final DelimitedHeader header;
     private final RecordType type;
     private final Notices notices;
-    private final Iterator<CsvRecord> records;
+    private final Iterator<Tokens> records;
     private final Set<ColumnValue> sampledValues = new HashSet<>();
-    private final BitSet quotedPositions = new BitSet();
     private int sampledValueCount;
     private List<String> columnNames;
     private int[] positions;
@@ -59,13 +57,19 @@ final class DelimitedRecordReader implements RecordReader {
     private long paddedLineNumber;
 
     private List<String> values = List.of();
+    private BitSet quotedPositions = new BitSet();
     private long lineNumber;
     private boolean hasLineBreak;
     private boolean hasNumericColumns;
 
-    /** @param text starts at the first line of the file */
+    /** {@code text} starts at the first line of the file. With {@code readsAhead}, a second thread tokenizes it, so it must not be a pipe. */
     DelimitedRecordReader(
-            String fileName, BufferedReader text, DelimitedHeader header, RecordType type, Notices notices)
+            String fileName,
+            BufferedReader text,
+            DelimitedHeader header,
+            RecordType type,
+            Notices notices,
+            boolean readsAhead)
             throws IOException {
         this.fileName = fileName;
         this.text = text;
@@ -83,17 +87,19 @@ final class DelimitedRecordReader implements RecordReader {
             text.readLine();
         }
         lineNumber = header.lineNumber();
-        var handler = CsvRecordHandler.of(builder -> builder.fieldModifier(new LineBreakDetector()));
-        records = header.configureParser().build(handler, text).iterator();
+        Iterator<Tokens> tokens = DelimitedTokenizer.tokenizeText(header, text);
+        records = readsAhead ? new ReadAheadIterator<>(tokens, Tokens::heapBytes) : tokens;
     }
 
     @Override
     public boolean readRecord() throws IOException {
         try {
             while (records.hasNext()) {
-                CsvRecord record = records.next();
-                lineNumber = header.lineNumber() + record.getStartingLineNumber();
-                values = record.getFields();
+                Tokens record = records.next();
+                lineNumber = header.lineNumber() + record.lineNumber();
+                values = record.values();
+                quotedPositions = record.quotedPositions();
+                hasLineBreak = record.hasLineBreak();
                 int valueCount = countValues(values);
                 if (valueCount > 0 && !readRepeatedHeader()) {
                     sampleValues();
@@ -138,6 +144,9 @@ final class DelimitedRecordReader implements RecordReader {
 
     @Override
     public void close() throws IOException {
+        if (records instanceof ReadAheadIterator<?> readAhead) {
+            readAhead.close();
+        }
         text.close();
     }
 
@@ -400,16 +409,5 @@ final class DelimitedRecordReader implements RecordReader {
             count--;
         }
         return count;
-    }
-
-    /** Sees each value of the next record. Only a quoted value can have a line break. */
-    private final class LineBreakDetector implements FieldModifier {
-        @Override
-        public String modify(long startingLineNumber, int position, boolean quoted, String value) {
-            quotedPositions.set(position, quoted);
-            hasLineBreak = (position > 0 && hasLineBreak)
-                    || (quoted && (value.indexOf('\n') >= 0 || value.indexOf('\r') >= 0));
-            return value;
-        }
     }
 }

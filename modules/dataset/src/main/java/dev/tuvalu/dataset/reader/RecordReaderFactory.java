@@ -66,7 +66,7 @@ record RecordReaderFactory(RecordType type, InputOptions options, Notices notice
             return new JsonRecordReader(fileName, text, type.getColumns(), parsesEachLine);
         }
         var header = DelimitedHeader.findHeader(fileName, preview.lines().toList(), type.getColumns(), options);
-        return new DelimitedRecordReader(fileName, text, header, type, notices);
+        return new DelimitedRecordReader(fileName, text, header, type, notices, InputFiles.isRegularFile(path));
     }
 
     private void checkNoHeaderOption(String fileName, String format) throws IOException {

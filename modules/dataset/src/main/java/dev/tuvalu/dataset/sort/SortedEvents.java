@@ -4,11 +4,11 @@ import dev.tuvalu.dataset.Event;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.InputOptions;
 import dev.tuvalu.dataset.Progress;
+import dev.tuvalu.dataset.ReadAheadIterator;
 import dev.tuvalu.dataset.TimestampUnit;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -90,9 +90,10 @@ public final class SortedEvents implements Closeable {
 
     /** Also passes the rows that were skipped only for their action, so the sequence does not depend on the schema's actions. */
     public void forEachRow(String taskName, EventConsumer consumer) throws IOException {
-        try (var progress = new Progress(taskName, summary.eventCount(), "", 1)) {
-            for (Iterator<Event> rows = sorter.readEvents(); rows.hasNext(); ) {
-                Event row = rows.next();
+        try (var progress = new Progress(taskName, summary.eventCount(), "", 1);
+                var rows = new ReadAheadIterator<>(sorter.readEvents(), Event::estimateHeapBytes)) {
+            while (rows.hasNext()) {
+                Event row = Objects.requireNonNull(rows.next());
                 // Whether an event without a timestamp is invalid was unknown when it entered the sorter.
                 if (row.hasTimestamp() == (summary.timestampUnit() != null)) {
                     consumer.acceptEvent(row);
