@@ -1,5 +1,6 @@
 package dev.tuvalu.cli;
 
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -12,8 +13,9 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         usageHelpAutoWidth = true,
-        versionProvider = TuvaluCommand.VersionProvider.class,
-        subcommands = {
+        versionProvider = TuvaluCommand.VersionProvider.class)
+public final class TuvaluCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
@@ -36,19 +38,29 @@ import picocli.CommandLine.ScopeType;
             ImportCommand.class,
             SnapshotCommand.class,
             RestoreCommand.class,
-            BenchCommand.class,
-        })
-public final class TuvaluCommand {
+            BenchCommand.class);
+
     private TuvaluCommand() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // Reading the options of every subcommand would take a third of a short command's time.
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
     }
 
     /** Returns the command with its error handling; tests redirect its output and error writers. */
     public static CommandLine createCommandLine() {
+        return createCommandLine(SUBCOMMANDS);
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        var commandLine = new CommandLine(new TuvaluCommand());
+        subcommands.forEach(commandLine::addSubcommand);
         var errorReporter = new ErrorReporter();
-        return new CommandLine(new TuvaluCommand())
+        return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler(errorReporter)
