@@ -12,8 +12,9 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -59,23 +60,31 @@ public record Fingerprint(long high, long low) {
     private static final byte OPERATION_TAG = 64;
     private static final byte SOURCE_TAG = 65;
     private static final byte SOURCE_UPDATE_TAG = 66;
+    private static final Comparator<LabelColumn> OBJECTIVE_ORDER = Comparator.comparing(LabelColumn::getObjective);
 
     /** Hashes a batch whose actions are valid indexes into action_names. A string ID counts as its hash, and a number as its {@link NumericValues}. */
     public static Fingerprint compute(SendEventsRequest request) {
+        return compute(request, request.hasSource() ? List.of() : EncodedColumn.encodeColumns(request));
+    }
+
+    /** {@code columns} are those of {@code request}. Streams would cost a small batch more than the hash function, so this uses loops. */
+    public static Fingerprint compute(SendEventsRequest request, List<EncodedColumn> columns) {
         if (request.hasSource()) {
             return computeForSource(request.getSource().getName());
         }
         Hasher hasher = Hashing.sha256().newHasher();
         hashSection(hasher, BATCH_ID_TAG, request.getBatchId().getBytes(UTF_8));
-        List<Column> columns = sortColumns(request);
-        columns.forEach(column -> hashSection(hasher, COLUMN_TAG, encodeColumn(column)));
+        for (EncodedColumn column : columns) {
+            hashIds(hasher, column);
+        }
         hashActions(hasher, request);
-        columns.forEach(column -> hashIdCounts(hasher, column));
-        List<LabelColumn> labelColumns = request.getLabelsList().stream()
-                .sorted(Comparator.comparing(LabelColumn::getObjective))
-                .toList();
+        for (EncodedColumn column : columns) {
+            hashIdCounts(hasher, column.column());
+        }
+        var labelColumns = new ArrayList<>(request.getLabelsList());
+        labelColumns.sort(OBJECTIVE_ORDER);
         labelColumns.forEach(labels -> hashLabels(hasher, labels));
-        hashWeights(hasher, request.getWeightsList());
+        hashWeights(hasher, request);
         byte[] skips = request.getSkips().toByteArray();
         if (hasValue(skips)) {
             hashSection(hasher, SKIPS_TAG, skips);
@@ -115,19 +124,22 @@ public record Fingerprint(long high, long low) {
         return new Fingerprint(hash.getLong(Long.BYTES), hash.getLong(0));
     }
 
-    /** Returns the columns that have IDs, by ascending feature name and with ids only. */
-    static List<Column> sortColumns(SendEventsRequest request) {
-        return request.getColumnsList().stream()
-                .map(IdColumns::convertToIds)
-                .filter(column -> column.getIdsCount() > 0)
-                .sorted(Comparator.comparing(Column::getFeature))
-                .toList();
+    private static void hashIds(Hasher hasher, EncodedColumn column) {
+        byte[] name = startNamedSection(column.getFeature(), 0).array();
+        hasher.putByte(COLUMN_TAG)
+                .putInt(name.length + column.idBytes().length)
+                .putBytes(name)
+                .putBytes(column.idBytes());
     }
 
     private static void hashIdCounts(Hasher hasher, Column column) {
-        if (column.getIdCountsCount() > 0 && column.getIdCountsList().stream().anyMatch(count -> count != 1)) {
-            ByteBuffer section = startNamedSection(column.getFeature(), column.getIdCountsCount() * Integer.BYTES);
-            column.getIdCountsList().forEach(section::putInt);
+        ByteBuffer section = startNamedSection(column.getFeature(), column.getIdCountsCount() * Integer.BYTES);
+        boolean hasOtherCount = false;
+        for (int event = 0; event < column.getIdCountsCount(); event++) {
+            section.putInt(column.getIdCounts(event));
+            hasOtherCount |= column.getIdCounts(event) != 1;
+        }
+        if (hasOtherCount) {
             hashSection(hasher, ID_COUNTS_TAG, section.array());
         }
     }
@@ -175,10 +187,16 @@ public record Fingerprint(long high, long low) {
         }
     }
 
-    private static void hashWeights(Hasher hasher, List<Float> weights) {
-        if (weights.stream().anyMatch(weight -> weight != 1)) {
-            hasher.putByte(WEIGHTS_TAG).putInt(weights.size() * Float.BYTES);
-            weights.forEach(hasher::putFloat);
+    private static void hashWeights(Hasher hasher, SendEventsRequest request) {
+        ByteBuffer section =
+                ByteBuffer.allocate(request.getWeightsCount() * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        boolean hasWeight = false;
+        for (int event = 0; event < request.getWeightsCount(); event++) {
+            section.putFloat(request.getWeights(event));
+            hasWeight |= request.getWeights(event) != 1;
+        }
+        if (hasWeight) {
+            hashSection(hasher, WEIGHTS_TAG, section.array());
         }
     }
 
@@ -190,29 +208,24 @@ public record Fingerprint(long high, long low) {
                 .put(bytes);
     }
 
-    private static byte[] encodeColumn(Column column) {
-        ByteBuffer section = startNamedSection(column.getFeature(), column.getIdsCount() * Long.BYTES);
-        for (int index = 0; index < column.getIdsCount(); index++) {
-            section.putLong(column.getIds(index));
-        }
-        return section.array();
-    }
-
     /** Renumbers the actions, so that the order, duplicates and unused elements of action_names have no effect. */
     private static void hashActions(Hasher hasher, SendEventsRequest request) {
         byte[] actions = request.getActions().toByteArray();
-        var usedIndexes = new BitSet();
+        var isUsed = new boolean[request.getActionNamesCount()];
         for (byte action : actions) {
-            usedIndexes.set(Byte.toUnsignedInt(action));
+            isUsed[Byte.toUnsignedInt(action)] = true;
         }
-        List<String> names = usedIndexes.stream()
-                .mapToObj(request::getActionNames)
-                .distinct()
-                .sorted()
-                .toList();
-        var sortedIndexes = new byte[usedIndexes.length()];
-        usedIndexes.stream()
-                .forEach(index -> sortedIndexes[index] = (byte) names.indexOf(request.getActionNames(index)));
+        var names = new ArrayList<String>(isUsed.length);
+        for (int index = 0; index < isUsed.length; index++) {
+            if (isUsed[index] && !names.contains(request.getActionNames(index))) {
+                names.add(request.getActionNames(index));
+            }
+        }
+        Collections.sort(names);
+        var sortedIndexes = new byte[isUsed.length];
+        for (int index = 0; index < isUsed.length; index++) {
+            sortedIndexes[index] = (byte) names.indexOf(request.getActionNames(index));
+        }
         for (int event = 0; event < actions.length; event++) {
             actions[event] = sortedIndexes[Byte.toUnsignedInt(actions[event])];
         }

@@ -6,7 +6,6 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SourceRange;
 import java.nio.ByteBuffer;
@@ -35,14 +34,21 @@ public record RoutingHash(long high, long low) {
 
     /** Hashes a batch. Throws {@code INVALID_ARGUMENT} if an action is not an index into action_names. */
     public static RoutingHash compute(SendEventsRequest request) {
+        return compute(request, request.hasSource() ? List.of() : EncodedColumn.encodeColumns(request));
+    }
+
+    /** {@code columns} are those of {@code request}. */
+    public static RoutingHash compute(SendEventsRequest request, List<EncodedColumn> columns) {
         Hasher hasher = HASH_FUNCTION.newHasher();
         if (request.hasSource()) {
             hashString(hasher, request.getSource().getName());
         } else {
             hashString(hasher, request.getBatchId());
-            List<Column> columns = Fingerprint.sortColumns(request);
             hasher.putInt(columns.size());
-            columns.forEach(column -> hashColumn(hasher, column));
+            for (EncodedColumn column : columns) {
+                hashString(hasher, column.getFeature());
+                hasher.putInt(column.column().getIdsCount()).putBytes(column.idBytes());
+            }
             hashActions(hasher, request);
         }
         ByteBuffer hash = ByteBuffer.wrap(hasher.hash().asBytes()).order(ByteOrder.LITTLE_ENDIAN);
@@ -53,22 +59,16 @@ public record RoutingHash(long high, long low) {
         return (int) Long.remainderUnsigned(high, partitionCount);
     }
 
-    private static void hashColumn(Hasher hasher, Column column) {
-        hashString(hasher, column.getFeature());
-        hasher.putInt(column.getIdsCount());
-        ByteBuffer ids = allocateLongs(column.getIdsCount());
-        for (int index = 0; index < column.getIdsCount(); index++) {
-            ids.putLong(column.getIds(index));
-        }
-        hasher.putBytes(ids.flip());
-    }
-
     private static void hashActions(Hasher hasher, SendEventsRequest request) {
-        long[] nameHashes = request.getActionNamesList().stream()
-                .mapToLong(name -> HASH_FUNCTION.hashString(name, UTF_8).asLong())
-                .toArray();
+        var nameHashes = new long[request.getActionNamesCount()];
+        for (int index = 0; index < nameHashes.length; index++) {
+            nameHashes[index] = HASH_FUNCTION
+                    .hashBytes(request.getActionNames(index).getBytes(UTF_8))
+                    .asLong();
+        }
         ByteString actions = request.getActions();
-        ByteBuffer hashes = allocateLongs(actions.size());
+        // The hasher is several times faster on a buffer than on single values.
+        ByteBuffer hashes = ByteBuffer.allocate(actions.size() * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         for (int event = 0; event < actions.size(); event++) {
             int nameIndex = Byte.toUnsignedInt(actions.byteAt(event));
             if (nameIndex >= nameHashes.length) {
@@ -77,11 +77,6 @@ public record RoutingHash(long high, long low) {
             hashes.putLong(nameHashes[nameIndex]);
         }
         hasher.putBytes(hashes.flip());
-    }
-
-    /** The hasher is several times faster on a buffer than on single values. */
-    private static ByteBuffer allocateLongs(int count) {
-        return ByteBuffer.allocate(count * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     private static void hashString(Hasher hasher, String text) {

@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tuvalu.api.EncodedColumn;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.Fingerprint;
@@ -17,24 +18,28 @@ import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a validated request to the form in which the event log stores it. */
 public final class BatchEncoder {
+    private static final EncodedColumn EMPTY_COLUMN = new EncodedColumn(Column.getDefaultInstance(), new byte[0]);
+
     private BatchEncoder() {}
 
     /** The result must not be logged if {@link #checkActions} refuses the request. */
     public static AppendBatchRequest encodeBatch(Schema schema, SendEventsRequest request) {
-        Column[] columns = sortColumns(schema, request);
-        SendEventsRequest hashed = request.toBuilder()
-                .clearColumns()
-                .addAllColumns(Arrays.asList(columns))
-                .build();
-        Fingerprint fingerprint = Fingerprint.compute(hashed);
-        RoutingHash routingHash = RoutingHash.compute(hashed);
+        List<EncodedColumn> sortedColumns = EncodedColumn.encodeColumns(request);
+        Fingerprint fingerprint = Fingerprint.compute(request, sortedColumns);
+        RoutingHash routingHash = RoutingHash.compute(request, sortedColumns);
+        var columns = new EncodedColumn[schema.getFeatureCount()];
+        Arrays.fill(columns, EMPTY_COLUMN);
+        for (EncodedColumn column : sortedColumns) {
+            columns[schema.findFeature(column.getFeature())] = column;
+        }
         var batch = StoredBatch.newBuilder()
                 .setFingerprintHigh(fingerprint.high())
                 .setFingerprintLow(fingerprint.low())
@@ -72,33 +77,23 @@ public final class BatchEncoder {
         return new Fingerprint(batch.getFingerprintHigh(), batch.getFingerprintLow());
     }
 
-    /** Returns the columns by feature ID, with ids only, and with an empty one for an omitted feature. */
-    private static Column[] sortColumns(Schema schema, SendEventsRequest request) {
-        var columns = new Column[schema.getFeatureCount()];
-        Arrays.fill(columns, Column.getDefaultInstance());
-        request.getColumnsList()
-                .forEach(column -> columns[schema.findFeature(column.getFeature())] = IdColumns.convertToIds(column));
-        return columns;
+    private static ByteString encodeIds(EncodedColumn[] columns) {
+        var idBytes = new byte[columns.length][];
+        Arrays.setAll(idBytes, feature -> columns[feature].idBytes());
+        return UnsafeByteOperations.unsafeWrap(Bytes.concat(idBytes));
     }
 
-    private static ByteString encodeIds(Column[] columns) {
-        return encodeBytes(Arrays.stream(columns).mapToInt(Column::getIdsCount).sum() * Long.BYTES, ids -> {
-            for (Column column : columns) {
-                for (int index = 0; index < column.getIdsCount(); index++) {
-                    ids.putLong(column.getIds(index));
-                }
+    private static ByteString encodeIdCounts(Schema schema, EncodedColumn[] columns, int eventCount) {
+        var variableColumns = new ArrayList<Column>();
+        for (int feature = 0; feature < columns.length; feature++) {
+            if (schema.getFeature(feature).hasVariableIdCount()) {
+                variableColumns.add(columns[feature].column());
             }
-        });
-    }
-
-    private static ByteString encodeIdCounts(Schema schema, Column[] columns, int eventCount) {
-        int[] features = IntStream.range(0, columns.length)
-                .filter(feature -> schema.getFeature(feature).hasVariableIdCount())
-                .toArray();
-        return encodeBytes(features.length * eventCount * Short.BYTES, counts -> {
-            for (int feature : features) {
+        }
+        return encodeBytes(variableColumns.size() * eventCount * Short.BYTES, counts -> {
+            for (Column column : variableColumns) {
                 for (int event = 0; event < eventCount; event++) {
-                    counts.putShort((short) IdColumns.getIdCount(columns[feature], event));
+                    counts.putShort((short) IdColumns.getIdCount(column, event));
                 }
             }
         });

@@ -4,6 +4,7 @@ import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.core.data.Schema;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads the values of one feature from successive JSON objects. Not thread-safe. */
@@ -17,7 +18,9 @@ final class JsonColumn {
     }
 
     static JsonColumn[] createColumns(List<Schema.Feature> features) {
-        return features.stream().map(JsonColumn::new).toArray(JsonColumn[]::new);
+        var columns = new JsonColumn[features.size()];
+        Arrays.setAll(columns, index -> new JsonColumn(features.get(index)));
+        return columns;
     }
 
     static long countIds(JsonColumn[] columns) {

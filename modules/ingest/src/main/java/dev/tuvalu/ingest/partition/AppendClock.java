@@ -4,6 +4,7 @@ import dev.tuvalu.core.cluster.ClusterClock;
 import dev.tuvalu.core.cluster.SwipeTime;
 import dev.tuvalu.core.proto.StoredBatch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Gives the batches of one partition their {@code append_time}. Not thread-safe. */
@@ -23,10 +24,13 @@ final class AppendClock {
         if (time > latestTime || time < latestTime - MAX_CORRECTION) {
             latestTime = time;
         }
-        return batches.stream()
-                .map(batch -> batch.getLabels().isEmpty()
-                        ? batch
-                        : batch.toBuilder().setAppendTime(latestTime).build())
-                .toList();
+        var timed = new ArrayList<StoredBatch>(batches.size());
+        for (StoredBatch batch : batches) {
+            timed.add(
+                    batch.getLabels().isEmpty()
+                            ? batch
+                            : batch.toBuilder().setAppendTime(latestTime).build());
+        }
+        return timed;
     }
 }

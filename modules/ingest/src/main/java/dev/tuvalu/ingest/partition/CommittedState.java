@@ -1,5 +1,6 @@
 package dev.tuvalu.ingest.partition;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.SourceNames;
@@ -17,6 +18,7 @@ import dev.tuvalu.ingest.proto.ReadStateResponse;
 import dev.tuvalu.ingest.source.SourceOffsets;
 import dev.tuvalu.log.EntryWindow;
 import dev.tuvalu.log.Log;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -66,12 +68,13 @@ public record CommittedState(
 
     void applyEntry(ByteString entry, List<StoredBatch> batches) {
         window.add(entry);
+        long sizeBytes = 0;
+        for (StoredBatch batch : batches) {
+            sizeBytes += batch.getSerializedSize();
+        }
         EntrySummary summary = EntrySummary.newBuilder()
-                .setEntry(EventEntryCodec.encodeEntry(
-                        batches.stream().map(CommittedState::removePayload).toList()))
-                .setSizeBytes(batches.stream()
-                        .mapToLong(StoredBatch::getSerializedSize)
-                        .sum())
+                .setEntry(EventEntryCodec.encodeEntry(Lists.transform(batches, CommittedState::removePayload)))
+                .setSizeBytes(sizeBytes)
                 .build();
         // The replay from a repair's checkpoint can include the acceptance of an earlier repair's loss.
         applySummary(
@@ -87,8 +90,9 @@ public record CommittedState(
 
     void applySummary(EntrySummary summary, List<StoredBatch> batches) {
         summaries.add(summary);
-        fingerprints.addBatches(
-                batches.stream().filter(batch -> !batch.hasSource()).toList());
+        var fingerprinted = new ArrayList<>(batches);
+        fingerprinted.removeIf(StoredBatch::hasSource);
+        fingerprints.addBatches(fingerprinted);
         sources.addBatches(batches);
 
         deletions.addBatches(batches);

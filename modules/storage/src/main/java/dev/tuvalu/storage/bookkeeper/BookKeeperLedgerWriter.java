@@ -7,6 +7,7 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.storage.common.BlockingCalls;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * that the first failure fails every pending and later append.
  */
 final class BookKeeperLedgerWriter implements LedgerStore.LedgerWriter {
+    /** A log asks at every append whether its ledger is degraded, and the monitor's findings change every 250 ms. */
+    private static final long HEALTH_CHECK_INTERVAL_NANOS =
+            Duration.ofMillis(50).toNanos();
+
     private final LedgerHandle handle;
     private final BookieHealthMonitor health;
     private final MachineAwarePlacement placement;
@@ -31,6 +36,7 @@ final class BookKeeperLedgerWriter implements LedgerStore.LedgerWriter {
     private final Queue<CompletableFuture<Long>> pendingAppends = new ArrayDeque<>();
     private @Nullable TuvaluException failure;
     private volatile boolean degraded;
+    private volatile long nextHealthCheckNanos = createdAtNanos;
 
     BookKeeperLedgerWriter(LedgerHandle handle, BookKeeperConnection bookKeeper) {
         this.handle = handle;
@@ -71,7 +77,9 @@ final class BookKeeperLedgerWriter implements LedgerStore.LedgerWriter {
 
     @Override
     public boolean isDegraded() {
-        if (!degraded) {
+        long nowNanos = System.nanoTime();
+        if (!degraded && nowNanos - nextHealthCheckNanos >= 0) {
+            nextHealthCheckNanos = nowNanos + HEALTH_CHECK_INTERVAL_NANOS;
             List<BookieId> ensemble = getEnsemble();
             int ackQuorum = handle.getLedgerMetadata().getAckQuorumSize();
             degraded = health.isDegraded(ensemble, ackQuorum, createdAtNanos)

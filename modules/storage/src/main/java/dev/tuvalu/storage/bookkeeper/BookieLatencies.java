@@ -5,7 +5,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.math.Quantiles;
 import com.google.common.reflect.Reflection;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LongSummaryStatistics;
@@ -108,7 +107,10 @@ final class BookieLatencies {
     }
 
     private synchronized void recordAppend(BookieId bookie, long... responseNanos) {
-        Arrays.stream(responseNanos).forEach(appends.computeIfAbsent(bookie, _ -> new LongSummaryStatistics()));
+        LongSummaryStatistics times = appends.computeIfAbsent(bookie, _ -> new LongSummaryStatistics());
+        for (long nanos : responseNanos) {
+            times.accept(nanos);
+        }
     }
 
     private final class BookieStats extends NullStatsLogger {

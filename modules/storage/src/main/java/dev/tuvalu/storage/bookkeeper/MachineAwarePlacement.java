@@ -104,11 +104,15 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
 
     /** Returns whether the last known machines of {@code bookies} all differ. Cheap enough for every append. */
     boolean areOnDifferentMachines(List<BookieId> bookies) {
-        return bookies.stream()
-                        .map(bookie -> machines.getOrDefault(bookie, bookie.getId()))
-                        .distinct()
-                        .count()
-                == bookies.size();
+        var names = new ArrayList<String>(bookies.size());
+        for (BookieId bookie : bookies) {
+            String name = machines.getOrDefault(bookie, bookie.getId());
+            if (names.contains(name)) {
+                return false;
+            }
+            names.add(name);
+        }
+        return true;
     }
 
     /** Reads the machines of the registered bookies again. A restart can be too quick for {@link #onClusterChanged}. */

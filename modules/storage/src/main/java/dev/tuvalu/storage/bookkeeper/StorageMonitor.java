@@ -151,10 +151,12 @@ public final class StorageMonitor implements AutoCloseable {
         long readAtNanos = System.nanoTime();
         List<StorageMember> members = membership.listMembers();
         placement.setZones(StorageZones.fromMembers(members));
+        boolean needsMarks = !usesBundledBookies
+                || !members.stream().allMatch(member -> registered.contains(BookieId.parse(member.getBookieId())));
         metadata = new Metadata(
                 registered,
                 members,
-                countMarks(markRoot, MARK_DIRECTORY_DEPTH),
+                needsMarks ? countMarks(markRoot, MARK_DIRECTORY_DEPTH) : 0,
                 rollbacks.readRepairEpoch(),
                 readAtNanos);
     }
