@@ -18,7 +18,7 @@ import java.util.Random;
  *
  * <p>Format, little-endian: int32 version (5), int32 feature count, int32 dimension, int32 hidden unit count, int32
  * objective count, the label weights, a uint8 seed per feature, then the float32 parameters in the order of {@link
- * ModelShape}. Version 4 lacks {@link LateLabels}. Version 3 also lacks the seeds, and has the initial ones. Version 2 also lacks the label weights. Version 1 has
+ * ModelShape}. Version 4 lacks the sums of fractional and late labels. Version 3 also lacks the seeds, and has the initial ones. Version 2 also lacks the label weights. Version 1 has
  * one objective, and also lacks that count and the scales; with full scales it gives the same scores as before.
  */
 public final class DenseNetwork {

@@ -1,5 +1,6 @@
 package dev.tuvalu.model.dense;
 
+import java.util.Arrays;
 import dev.tuvalu.core.data.EventLabels;
 import java.nio.ByteBuffer;
 
@@ -9,26 +10,32 @@ import java.nio.ByteBuffer;
  * its earlier event remains among the negatives, so that no sum can fall below 0.
  *
  * <p>Format: for each objective and the labels 0 and 1, the float32 weight sum and the float32 event count. From version 5,
- * {@link LateLabels} follows.
+ * the float32 sums of {@code y * (1 - y)} in the same order, and {@link LateLabels}, follow.
  */
 public final class LabelWeights {
     /** The number of a label's events over which its mean weight is estimated. */
     private static final double MEMORY_EVENTS = 1000;
 
+    private static final double MIN_DISPERSION = 1.0 / 32;
+
     // By 2 * objective + label.
     private final double[] weightSums;
     private final double[] eventCounts;
+    /** The sum of {@code y * (1 - y)} over the labels {@code y}, which decays with either count. */
+    private final double[] fractionSums;
+
     private final LateLabels lateLabels;
 
     public LabelWeights(int objectiveCount) {
         weightSums = new double[2 * objectiveCount];
         eventCounts = new double[2 * objectiveCount];
+        fractionSums = new double[2 * objectiveCount];
         lateLabels = new LateLabels(objectiveCount);
     }
 
     static int getEncodedBytes(int objectiveCount, int version) {
         return 4 * objectiveCount * Float.BYTES
-                + (version >= LateLabels.FIRST_VERSION ? LateLabels.getEncodedBytes(objectiveCount) : 0);
+                + (version >= LateLabels.FIRST_VERSION ? 2 * objectiveCount * Float.BYTES + LateLabels.getEncodedBytes(objectiveCount) : 0);
     }
 
     static int getEncodedBytes(int objectiveCount) {
@@ -54,6 +61,7 @@ public final class LabelWeights {
     private void addShare(int index, double share, double weight) {
         weightSums[index] += share * weight;
         eventCounts[index] += share;
+        fractionSums[index] += share * (1 - share);
     }
 
     /** Returns the sums after the events of {@code later}, with exponential decay. */
@@ -67,6 +75,7 @@ public final class LabelWeights {
             // Rounded as in the encoding, so that a decoded network trains exactly as the original.
             merged.weightSums[index] = (float) ((weightSums[index] + later.weightSums[index]) / divisor);
             merged.eventCounts[index] = (float) ((eventCounts[index] + later.eventCounts[index]) / divisor);
+            merged.fractionSums[index] = (float) ((fractionSums[index] + later.fractionSums[index]) / divisor);
         }
         return merged;
     }
@@ -80,6 +89,26 @@ public final class LabelWeights {
     /** Returns the label's event count, which is nearly exact up to 100 and approaches {@link #MEMORY_EVENTS}. */
     double getEventCount(int objective, int label) {
         return eventCounts[2 * objective + label];
+    }
+
+    /**
+     * Returns the variance of the objective's labels over that of binary labels with the same mean: 1 for those, and less for fractions. Few
+     * events give a result near 1.
+     */
+    double getDispersion(int objective) {
+        return Math.max(MIN_DISPERSION, 1 - computeFractionRatio(2 * objective) - computeFractionRatio(2 * objective + 1));
+    }
+
+    /** Returns {@code m * (1 - m)} for the mean label {@code m}. Requires a dispersion below 1. */
+    double getVarianceAtMean(int objective) {
+        double negativeRatio = computeFractionRatio(2 * objective);
+        double mean = negativeRatio / (negativeRatio + computeFractionRatio(2 * objective + 1));
+        return mean * (1 - mean);
+    }
+
+    /** For the positive label, this is the mean of {@code y * (1 - y)} over that of {@code y}; for the negative one, over that of {@code 1 - y}. */
+    private double computeFractionRatio(int index) {
+        return fractionSums[index] / (eventCounts[index] + 1);
     }
 
     LateLabels getLateLabels() {
@@ -96,6 +125,9 @@ public final class LabelWeights {
         for (int index = 0; index < weightSums.length; index++) {
             target.putFloat((float) weightSums[index]).putFloat((float) eventCounts[index]);
         }
+        for (double sum : fractionSums) {
+            target.putFloat((float) sum);
+        }
         return lateLabels.encodeTo(target);
     }
 
@@ -105,6 +137,7 @@ public final class LabelWeights {
             eventCounts[index] += readSum(source);
         }
         if (version >= LateLabels.FIRST_VERSION) {
+            Arrays.setAll(fractionSums, index -> fractionSums[index] + readSum(source));
             lateLabels.addEncoded(source);
         } else {
             for (int objective = 0; objective < weightSums.length / 2; objective++) {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A label {@code y} is a positive event with the share {@code y} and a negative one with the share {@code 1 - y}. A late label moves the
  * share {@code y} of its earlier event from the negative to the positive label. See journal/labels.md.
+ *
+ * <p>Fractions vary less than binary labels, so each tells more about its rows. The loss is therefore divided by their dispersion, which also keeps
+ * the choice of a {@code max_value} from changing the rate of learning.
  */
 final class LossDerivatives {
     /**
@@ -23,6 +26,8 @@ final class LossDerivatives {
      * curvature, so each objective gets this negligible fraction of an ordinary event's.
      */
     private static final float LATE_CURVATURE_FRACTION = 0x1p-10f;
+
+    private static final float MAX_VARIANCE_RATIO = 8;
 
     /** The first derivative of each event. */
     final float[] errors = new float[BLOCK_SIZE];
@@ -54,7 +59,14 @@ final class LossDerivatives {
     /** The part of the positive labels that the scales count. */
     private float countedShare = 1;
 
-    private @Nullable LossDerivatives scaleDerivatives;
+    private float dispersion = 1;
+    /** {@link LabelWeights#getVarianceAtMean}; unused at a dispersion of 1. */
+    private float meanVariance;
+    /** The factor of each event's loss. */
+    private final float[] precisions = new float[BLOCK_SIZE];
+
+    /** The result of the latest selection that differed from this object. */
+    private @Nullable LossDerivatives selection;
 
     /** Returns whether a mean differs from 1. */
     boolean setMeanWeights(double negativeMean, double positiveMean) {
@@ -63,9 +75,11 @@ final class LossDerivatives {
         return negativeMean != 1 || positiveMean != 1;
     }
 
-    /** Takes the labels of past events, for {@link #selectForScales}. */
+    /** Takes the labels of past events, for the dispersion and {@link #selectForScales}. */
     void setPastLabels(DenseNetwork network, int objective) {
         LabelWeights past = network.getLabelWeights();
+        dispersion = (float) past.getDispersion(objective);
+ meanVariance = (float) past.getVarianceAtMean(objective);
         lateFactor = (float) past.getLateLabels().getScaleFactor(objective, network.getGlobalBias(objective));
         countedShare = (float) (1 - (1 - lateFactor) * past.getLateShare(objective));
     }
@@ -77,14 +91,16 @@ final class LossDerivatives {
             int index = first + event;
             float probability = removeLabelWeights(probabilities[index]);
             float variance = probability * (1 - probability);
+            float precision = dispersion == 1 ? 1 : computePrecision(variance);
+            precisions[event] = precision;
             float label = labels.getLabel(index, objective);
-            double eventWeight = labels.hasLabel(index, objective) ? labels.getWeight(index, objective) : 0;
+            double eventWeight = labels.hasLabel(index, objective) ? (double) precision * labels.getWeight(index, objective) : 0;
             boolean isLate = labels.isLate(index);
             var positiveWeight = (float) (eventWeight * label * weightFactors[1]);
             var negativeWeight = (float) (eventWeight * ((isLate ? 0 : 1) - label) * weightFactors[0]);
             float weight = isLate ? 0 : positiveWeight + negativeWeight;
             float error = positiveWeight * (probability - 1) + negativeWeight * probability;
-            weights[event] = weight;
+            weights[event] = weight / precision;
             errors[event] = error;
             exactCurvatures[event] = (isLate ? LATE_CURVATURE_FRACTION : weight) * variance;
             // A confident, wrong prediction has almost no curvature, and its Newton step would be unbounded. A late
@@ -107,16 +123,41 @@ final class LossDerivatives {
         if (countedShare == 1 && !hasLateEvent) {
             return this;
         }
-        if (scaleDerivatives == null) {
-            scaleDerivatives = new LossDerivatives();
-        }
+        LossDerivatives selected = getSelection();
         for (int event = 0; event < count; event++) {
-            scaleDerivatives.errors[event] = lateEvents[event]
-                    ? lateFactor * errors[event]
-                    : errors[event] - (1 - countedShare) * zeroLabelErrors[event];
-            scaleDerivatives.exactCurvatures[event] = countedShare * exactCurvatures[event];
+            selected.errors[event] = lateEvents[event] ? lateFactor * errors[event] : errors[event] - (1 - countedShare) * zeroLabelErrors[event];
+            selected.exactCurvatures[event] = countedShare * exactCurvatures[event];
         }
-        return scaleDerivatives;
+        return selected;
+    }
+
+    /** Returns the errors and the curvatures without the dispersion, in which {@link BiasWarmup} can count events. */
+    LossDerivatives selectForGlobalBias(int count) {
+        if (dispersion == 1) {
+            return this;
+        }
+        LossDerivatives selected = getSelection();
+        for (int event = 0; event < count; event++) {
+            selected.errors[event] = errors[event] / precisions[event];
+            selected.curvatures[event] = curvatures[event] / precisions[event];
+        }
+        return selected;
+    }
+
+    /**
+     * The log loss assumes a variance in proportion to a small prediction. That of an amount grows faster, so this assumes the power 1.5, as a
+     * Tweedie loss does. The factor does not depend on the label, so it keeps the predictions unbiased.
+     */
+    private float computePrecision(float variance) {
+        float ratio = Math.clamp(meanVariance / Math.max(variance, Float.MIN_NORMAL), 1 / MAX_VARIANCE_RATIO, MAX_VARIANCE_RATIO);
+        return (1 + (1 - dispersion) * ((float) Math.sqrt(ratio) - 1)) / dispersion;
+    }
+
+    private LossDerivatives getSelection() {
+        if (selection == null) {
+            selection = new LossDerivatives();
+        }
+        return selection;
     }
 
     private float removeLabelWeights(float probability) {

@@ -86,7 +86,7 @@ class DenseNetworkTest {
     void readsFormatVersion3WithTheFeatureIdsAsSeeds() {
         int seedOffset = 5 * Integer.BYTES + LabelWeights.getEncodedBytes(1);
         byte[] bytes = network.encode()
-                .substring(0, seedOffset - LateLabels.getEncodedBytes(1))
+                .substring(0, 5 * Integer.BYTES + LabelWeights.getEncodedBytes(1, 3))
                 .concat(network.encode().substring(seedOffset + 4))
                 .toByteArray();
         bytes[0] = 3;
@@ -105,7 +105,7 @@ class DenseNetworkTest {
                 .encode();
         int lateOffset = 5 * Integer.BYTES + LabelWeights.getEncodedBytes(1, 4);
         byte[] bytes = encoded.substring(0, lateOffset)
-                .concat(encoded.substring(lateOffset + LateLabels.getEncodedBytes(1)))
+                .concat(encoded.substring(5 * Integer.BYTES + LabelWeights.getEncodedBytes(1)))
                 .toByteArray();
         bytes[0] = 4;
 
