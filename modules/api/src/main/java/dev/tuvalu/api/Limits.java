@@ -20,6 +20,9 @@ public final class Limits {
     public static final int MAX_WEIGHT = 1_000_000;
     public static final String WEIGHT_RANGE = "a number above 0 and at most " + MAX_WEIGHT;
 
+    /** The terms of all explanations of one response. */
+    public static final int MAX_EXPLAINED_TERMS = 250_000;
+
     /** Applies to an HTTP body and to a gRPC message. */
     public static final int MAX_REQUEST_BYTES = 32 << 20;
 

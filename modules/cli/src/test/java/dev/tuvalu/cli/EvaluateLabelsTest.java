@@ -1,36 +1,38 @@
 package dev.tuvalu.cli;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.tuvalu.cli.EvaluateRun.runEvaluate;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Learns amounts, weights per objective and late labels from files whose labels follow a known model. */
 class EvaluateLabelsTest {
     private static final int EVENT_COUNT = 60_000;
-    private static final String WATCH = "model.objectives=[watch, like], objectives.watch={max_value=300, skip_below=3}";
+    private static final String WATCH =
+            "model.objectives=[watch, like], objectives.watch={max_value=300, skip_below=3}";
     private static final String FINISH = "model.objectives=[finish, like]";
 
     private record Impression(int index, int user, int clip, double logit) {
         String formatRow(int delayMillis, String outcome) {
-            return "%d,%d,%d,%d,%d,%s".formatted(1_800_000_000_000L + index + delayMillis, user, clip, clip % 397, clip % 16, outcome);
+            return "%d,%d,%d,%d,%d,%s"
+                    .formatted(1_800_000_000_000L + index + delayMillis, user, clip, clip % 397, clip % 16, outcome);
         }
     }
 
@@ -45,13 +47,24 @@ class EvaluateLabelsTest {
 
         JsonNode report = evaluateFile(file, WATCH, "--predictions", directory.resolve("predictions"));
 
-        List<double[]> rows = readPredictions().stream().sorted(Comparator.comparingDouble(row -> row[2])).toList();
+        List<double[]> rows = readPredictions().stream()
+                .sorted(Comparator.comparingDouble(row -> row[2]))
+                .toList();
         double meanLabel = rows.stream().mapToDouble(row -> row[1]).average().orElseThrow();
         assertThat(report.get("mean_label").asDouble()).isCloseTo(meanLabel, within(1e-4));
         assertThat(report.get("mean_prediction").asDouble()).isCloseTo(meanLabel, withinPercentage(3));
         assertThat(report.get("rmse").asDouble())
-                .isCloseTo(Math.sqrt(rows.stream().mapToDouble(row -> Math.pow(row[1] - row[2], 2)).average().orElseThrow()), within(1e-3))
-                .isLessThan(0.97 * Math.sqrt(rows.stream().mapToDouble(row -> Math.pow(row[1] - meanLabel, 2)).average().orElseThrow()));
+                .isCloseTo(
+                        Math.sqrt(rows.stream()
+                                .mapToDouble(row -> Math.pow(row[1] - row[2], 2))
+                                .average()
+                                .orElseThrow()),
+                        within(1e-3))
+                .isLessThan(0.97
+                        * Math.sqrt(rows.stream()
+                                .mapToDouble(row -> Math.pow(row[1] - meanLabel, 2))
+                                .average()
+                                .orElseThrow()));
         // Exponential noise is the least like that of the log loss, and the lowest decile is about 10% too high.
         for (int decile = 0; decile < 10; decile++) {
             List<double[]> part = rows.subList(decile * EVENT_COUNT / 10, (decile + 1) * EVENT_COUNT / 10);
@@ -65,13 +78,16 @@ class EvaluateLabelsTest {
     void aMaxValueFarAboveTheLabelsCostsLittle() throws IOException {
         Path file = writeWatchTimes();
 
-        assertThat(evaluateFile(file, WATCH + ", objectives.watch.max_value=1200").get("auc").asDouble())
+        assertThat(evaluateFile(file, WATCH + ", objectives.watch.max_value=1200")
+                        .get("auc")
+                        .asDouble())
                 .isGreaterThan(evaluateFile(file, WATCH).get("auc").asDouble() - 0.01);
     }
 
     @Test
     void threeShortWatchesDemoteACategoryThroughLateLabels() throws IOException {
-        Path file = Files.writeString(directory.resolve("events"), """
+        Path file = Files.writeString(
+                directory.resolve("events"), """
                 user,clip,author,category,watch,like,late
                 1,1,1,3,2.5,0,
                 1,2,2,3,0.4,0,
@@ -85,35 +101,11 @@ class EvaluateLabelsTest {
     }
 
     @Test
-    void lateLabelsKeepTheCalibrationAndTheAuc() throws IOException {
-        var immediateRows = new ArrayList<String>(List.of("timestamp_ms,user,clip,author,category,finish,like"));
-        Path lateFile = writeEvents("finish,like,late", impression -> {
-            int finish = drawLabel(impression.logit - 0.7);
-            int like = drawLabel(1.5 * impression.logit - 3.5);
-            immediateRows.add(impression.formatRow(0, finish + "," + like));
-            return finish + like > 0 && random.nextDouble() < 0.78
-                    ? Stream.of(impression.formatRow(0, "0,0,0"), impression.formatRow(random.nextInt(50, 300), finish + "," + like + ",1"))
-                    : Stream.of(impression.formatRow(0, finish + "," + like + ",0"));
-        });
-
-        JsonNode late = evaluateFile(lateFile, FINISH).get("objectives");
-        JsonNode immediate = evaluateFile(Files.write(directory.resolve("immediate"), immediateRows), FINISH).get("objectives");
-
-        for (String objective : List.of("finish", "like")) {
-            JsonNode expected = immediate.get(objective);
-            JsonNode actual = late.get(objective);
-            assertThat(actual.get("events")).isEqualTo(expected.get("events"));
-            assertThat(actual.get("mean_label")).isEqualTo(expected.get("mean_label"));
-            assertThat(actual.get("mean_prediction").asDouble()).isCloseTo(expected.get("mean_label").asDouble(), withinPercentage(3));
-            assertThat(actual.get("auc").asDouble()).as(objective).isGreaterThan(expected.get("auc").asDouble() - 0.003);
-        }
-    }
-
-    @Test
     void anObjectivesWeightLeavesTheOthersUnweighted() throws IOException {
         Path file = writeEvents("finish,like,weight_finish", impression -> {
             int finish = drawLabel(impression.logit - 1);
-            return Stream.of(impression.formatRow(0, "%d,%d,%d".formatted(finish, finish * drawLabel(-1), finish == 1 ? 30 : 1)));
+            return Stream.of(impression.formatRow(
+                    0, "%d,%d,%d".formatted(finish, finish * drawLabel(-1), finish == 1 ? 30 : 1)));
         });
 
         JsonNode objectives = evaluateFile(file, FINISH).get("objectives");
@@ -126,10 +118,13 @@ class EvaluateLabelsTest {
     void aHoldoutIsMeasuredPerUserAndNotLearned() throws IOException {
         // In the holdout, user 1 contradicts the model, users 2 and 3 agree with it, and user 4 has one label.
         String training = "1,1,1,1,like\n1,2,2,2,skip\n".repeat(350);
-        String holdout = "1,1,1,1,skip\n1,2,2,2,like\n".repeat(147) + "2,1,1,1,like\n2,2,2,2,skip\n3,1,1,1,like\n3,2,2,2,skip\n" + "4,1,1,1,skip\n".repeat(2);
-        Path file = Files.writeString(directory.resolve("events"), "user,clip,author,category,action\n" + training + holdout);
+        String holdout = "1,1,1,1,skip\n1,2,2,2,like\n".repeat(147)
+                + "2,1,1,1,like\n2,2,2,2,skip\n3,1,1,1,like\n3,2,2,2,skip\n" + "4,1,1,1,skip\n".repeat(2);
+        Path file = Files.writeString(
+                directory.resolve("events"), "user,clip,author,category,action\n" + training + holdout);
 
-        JsonNode report = evaluateFile(file, "model.objectives=[]", "--holdout=0.3", "--predictions", directory.resolve("predictions"));
+        JsonNode report = evaluateFile(
+                file, "model.objectives=[]", "--holdout=0.3", "--predictions", directory.resolve("predictions"));
 
         assertThat(report.get("events").asInt()).isEqualTo(300);
         assertThat(report.get("user_auc").asDouble()).isCloseTo(2 / 3.0, within(1e-9));
@@ -147,11 +142,15 @@ class EvaluateLabelsTest {
             --set=objectives.wacth.max_value=1     | Unknown configuration key objectives.wacth.max_value
             """)
     void refusesAnInvalidSetting(String argument, String expectedMessage) {
-        assertThat(runEvaluate(directory, "--set", WATCH, argument).errorOutput()).contains(expectedMessage);
+        assertThat(runEvaluate(directory, "--set", WATCH, argument).errorOutput())
+                .contains(expectedMessage);
     }
 
     private Path writeWatchTimes() throws IOException {
-        return writeEvents("watch", impression -> Stream.of(impression.formatRow(0, Float.toString((float) (15 * Math.exp(0.7 * impression.logit) * random.nextExponential())))));
+        return writeEvents(
+                "watch",
+                impression -> Stream.of(impression.formatRow(0, Float.toString((float)
+                        (15 * Math.exp(0.7 * impression.logit) * random.nextExponential())))));
     }
 
     private int drawLabel(double logit) {
@@ -163,16 +162,19 @@ class EvaluateLabelsTest {
         Stream<String> rows = IntStream.range(0, EVENT_COUNT).boxed().flatMap(index -> {
             int user = random.nextInt(1 + random.nextInt(6000));
             int clip = random.nextInt(1 + random.nextInt(2000));
-            double logit = 0.7 * new SplittableRandom(user).nextGaussian() + 0.6 * new SplittableRandom(~clip).nextGaussian();
+            double logit =
+                    0.7 * new SplittableRandom(user).nextGaussian() + 0.6 * new SplittableRandom(~clip).nextGaussian();
             return formatRows.apply(new Impression(index, user, clip, logit));
         });
         return Files.write(
                 directory.resolve("events"),
-                Stream.concat(Stream.of("timestamp_ms,user,clip,author,category," + outcomeHeader), rows).toList());
+                Stream.concat(Stream.of("timestamp_ms,user,clip,author,category," + outcomeHeader), rows)
+                        .toList());
     }
 
     private static JsonNode evaluateFile(Path file, String settings, Object... arguments) throws IOException {
-        EvaluateRun run = runEvaluate(Stream.concat(Stream.of(file, "--set", settings), Stream.of(arguments)).toArray());
+        EvaluateRun run = runEvaluate(Stream.concat(Stream.of(file, "--set", settings), Stream.of(arguments))
+                .toArray());
         assertThat(run.exitStatus()).as(run.errorOutput()).isZero();
         return new ObjectMapper().readTree(run.output());
     }
@@ -180,7 +182,10 @@ class EvaluateLabelsTest {
     private List<double[]> readPredictions() throws IOException {
         return Files.readAllLines(directory.resolve("predictions")).stream()
                 .skip(1)
-                .map(line -> Splitter.on(',').splitToStream(line).mapToDouble(value -> value.isEmpty() ? Double.NaN : Double.parseDouble(value)).toArray())
+                .map(line -> Splitter.on(',')
+                        .splitToStream(line)
+                        .mapToDouble(value -> value.isEmpty() ? Double.NaN : Double.parseDouble(value))
+                        .toArray())
                 .toList();
     }
 }

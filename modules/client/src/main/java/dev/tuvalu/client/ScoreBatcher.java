@@ -73,6 +73,7 @@ final class ScoreBatcher {
     /** Returns whether the request is quick enough not to delay the others of a batch. */
     boolean isBatchable(ScoreRequest request) {
         return request.getMinToken().isEmpty()
+                && !request.getExplain()
                 && request.getSerializedSize() <= computeMaxBatchBytes() / MIN_REQUESTS_PER_FULL_BATCH;
     }
 

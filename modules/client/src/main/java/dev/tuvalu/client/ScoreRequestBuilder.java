@@ -1,11 +1,14 @@
 package dev.tuvalu.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.ScoreRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** Builds one columnar {@link ScoreRequest} from single candidates. */
 public final class ScoreRequestBuilder {
@@ -68,8 +71,32 @@ public final class ScoreRequestBuilder {
     }
 
     /** Adds {@code predictions} and {@code objective_predictions} to the response: the calibrated values, without the reaction to skips. */
+    @CanIgnoreReturnValue
     public ScoreRequestBuilder setIncludePredictions(boolean includePredictions) {
         request.setIncludePredictions(includePredictions);
+        return this;
+    }
+
+    /** Makes {@code scores} the sum of these objectives, each in its label's unit and multiplied by its weight, which may be negative. */
+    @CanIgnoreReturnValue
+    public ScoreRequestBuilder setObjectiveWeights(Map<String, ? extends Number> weights) {
+        request.clearObjectiveWeights();
+        weights.forEach((objective, weight) -> request.putObjectiveWeights(objective, weight.floatValue()));
+        return this;
+    }
+
+    /** Limits the response to the {@code count} best candidates, the best first. Its {@code indexes} has their positions. */
+    @CanIgnoreReturnValue
+    public ScoreRequestBuilder setTopK(int count) {
+        checkArgument(count > 0, "count is %s; expected at least 1", count);
+        request.setTopK(count);
+        return this;
+    }
+
+    /** Adds {@code explanations} and {@code term_names} to the response. */
+    @CanIgnoreReturnValue
+    public ScoreRequestBuilder setExplain(boolean explain) {
+        request.setExplain(explain);
         return this;
     }
 

@@ -222,8 +222,16 @@ public final class JsonReader {
         };
     }
 
+    /** {@code expectedRange} appears only in the error. */
+    float readFloat(String expectedRange) throws IOException {
+        if (!parser.currentToken().isNumeric()) {
+            throw createTypeError(expectedRange);
+        }
+        return parser.getFloatValue();
+    }
+
     float readWeight() throws IOException {
-        float weight = parser.currentToken().isNumeric() ? parser.getFloatValue() : Float.NaN;
+        float weight = readFloat(Limits.WEIGHT_RANGE);
         if (!Limits.isValidWeight(weight)) {
             throw createTypeError(Limits.WEIGHT_RANGE);
         }

@@ -42,7 +42,15 @@ public final class JsonRequests {
         eventFields = JsonEvents.listFieldNames(schema);
         scoreFields = listFieldNames(
                 requestFeatures,
-                List.of("candidates", "min_token", "max_wait_ms", "allow_stale", "include_predictions"));
+                List.of(
+                        "candidates",
+                        "min_token",
+                        "max_wait_ms",
+                        "allow_stale",
+                        "include_predictions",
+                        "objective_weights",
+                        "top_k",
+                        "explain"));
     }
 
     public Schema getSchema() {
@@ -75,12 +83,16 @@ public final class JsonRequests {
                         ? !requestFeatures.get(field).optional()
                         : field == requestFeatures.size());
         reader.readObject(fields, field -> {
-            switch (scoreFields.get(field)) {
+            // A feature keeps its name, even if a later release has added a field of that name.
+            switch (field < requestFeatures.size() ? "" : scoreFields.get(field)) {
                 case "candidates" -> readCandidateArray(reader, request);
                 case "min_token" -> request.setMinToken(reader.readString());
                 case "max_wait_ms" -> request.setMaxWaitMs(reader.readInteger(Limits.MAX_WAIT_MILLIS));
                 case "allow_stale" -> request.setAllowStale(reader.readBoolean());
                 case "include_predictions" -> request.setIncludePredictions(reader.readBoolean());
+                case "objective_weights" -> readObjectiveWeights(reader, request);
+                case "top_k" -> request.setTopK(reader.readInteger(Integer.MAX_VALUE));
+                case "explain" -> request.setExplain(reader.readBoolean());
                 default -> {
                     var column = new JsonColumn(requestFeatures.get(field));
                     column.readValue(reader, 0);
@@ -151,6 +163,13 @@ public final class JsonRequests {
         return Stream.concat(features.stream().map(feature -> feature.name().intern()), otherNames.stream())
                 .distinct()
                 .toList();
+    }
+
+    private void readObjectiveWeights(JsonReader reader, ScoreRequest.Builder request) throws IOException {
+        reader.readObject(
+                new Fields(schema.objectives(), 0),
+                objective -> request.putObjectiveWeights(
+                        schema.objectives().get(objective), reader.readFloat(RankingValidator.WEIGHT_RANGE)));
     }
 
     private void readCandidateArray(JsonReader reader, ScoreRequest.Builder request) throws IOException {

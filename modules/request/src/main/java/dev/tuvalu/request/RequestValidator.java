@@ -114,6 +114,7 @@ public final class RequestValidator {
                         schema.getFeature(feature), columns[feature], candidateCount, "candidate");
             }
         }
+        RankingValidator.validateRanking(schema, request, candidateCount);
         validateWait(request.getMinToken(), request.getMaxWaitMs());
     }
 

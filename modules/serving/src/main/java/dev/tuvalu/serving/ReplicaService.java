@@ -1,13 +1,12 @@
 package dev.tuvalu.serving;
 
-import dev.tuvalu.api.v1.ObjectiveScores;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.ScoringService;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.Scorer;
+import dev.tuvalu.model.ranking.Ranker;
 import dev.tuvalu.model.row.RowIndexes;
 import dev.tuvalu.model.skip.SkipFeatures;
 import dev.tuvalu.model.skip.SkipReaction;
@@ -18,8 +17,6 @@ import dev.tuvalu.shard.read.RowRead;
 import dev.tuvalu.shard.read.RowReadPool;
 import dev.tuvalu.shard.read.ShardReader;
 import io.micrometer.core.instrument.Counter;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -27,7 +24,7 @@ import java.util.function.Supplier;
 public final class ReplicaService implements ScoringService {
     /** One thread's reusable buffers. A reference to the service would keep a stopped node in memory as long as the thread. */
     private record Scratch(
-            ModelSettings settings, SkipFeatures skipFeatures, Scorer scorer, RequestKeyCollector keyCollector) {}
+            ModelSettings settings, SkipFeatures skipFeatures, Ranker ranker, RequestKeyCollector keyCollector) {}
 
     private final NodeContext context;
     private final Schema schema;
@@ -68,7 +65,7 @@ public final class ReplicaService implements ScoringService {
         }
         return reader.readRows(read, () -> {
             var reaction = new SkipReaction(skipFeatures, read.getKeys(), rowIndexes, user, read.getDemotions());
-            ScoreResponse response = buildScores(read, reaction, candidateCount, request.getIncludePredictions());
+            ScoreResponse response = buildScores(request, candidateCount, read, reaction);
             pool.releaseRead(read);
             return response;
         });
@@ -87,54 +84,24 @@ public final class ReplicaService implements ScoringService {
         return new Scratch(
                 settings,
                 new SkipFeatures(schema, settings),
-                new Scorer(schema, settings),
+                new Ranker(schema, settings),
                 new RequestKeyCollector(schema));
     }
 
-    private ScoreResponse buildScores(
-            RowRead read, SkipReaction reaction, int candidateCount, boolean includePredictions) {
+    private ScoreResponse buildScores(ScoreRequest request, int candidateCount, RowRead read, SkipReaction reaction) {
         Scratch scratch = getScratch();
-        float[][] values = scratch.scorer.scoreCandidates(
-                read.getNetwork(scratch.settings),
-                read.getKeys(),
-                read.getRows(),
-                reaction.rowIndexes(),
-                candidateCount);
+        ScoreResponse.Builder response = scratch.ranker.rankCandidates(
+                request, candidateCount, read.getNetwork(scratch.settings), read.getRows(), reaction);
         boolean isStale = reader.isStale(read);
         if (isStale) {
             staleResponses.increment();
         }
-        var response = ScoreResponse.newBuilder()
-                .setVersions(PublicRows.buildVersionVector(read, schema))
+        return response.setVersions(PublicRows.buildVersionVector(read, schema))
                 .setDenseVersion(read.getVersion(schema.getDenseShard()))
                 .setAgeMs(FreshnessProof.convertToMillis(read.getAgeNanos()))
                 .setStale(isStale)
                 .setTokenReflected(read.isTokenReflected())
-                .setReplica(context.name());
-        if (includePredictions) {
-            for (int index = 0; index < candidateCount; index++) {
-                response.addPredictions(values[0][index] * schema.getMaxValue(0));
-            }
-            response.addAllObjectivePredictions(listObjectiveValues(values, candidateCount));
-        }
-        reaction.demoteCandidates(read.getRows(), values, candidateCount);
-        for (int index = 0; index < candidateCount; index++) {
-            response.addScores(values[0][index] * schema.getMaxValue(0));
-        }
-        return response.addAllObjectiveScores(listObjectiveValues(values, candidateCount))
+                .setReplica(context.name())
                 .build();
-    }
-
-    private List<ObjectiveScores> listObjectiveValues(float[][] values, int candidateCount) {
-        var messages = new ArrayList<ObjectiveScores>();
-        for (int objective = 0; objective < schema.objectives().size(); objective++) {
-            var message = ObjectiveScores.newBuilder()
-                    .setObjective(schema.objectives().get(objective));
-            for (int index = 0; index < candidateCount; index++) {
-                message.addScores(values[objective][index] * schema.getMaxValue(objective));
-            }
-            messages.add(message.build());
-        }
-        return messages;
     }
 }

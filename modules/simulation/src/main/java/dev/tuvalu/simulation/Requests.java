@@ -42,8 +42,12 @@ public final class Requests {
     }
 
     public ScoreRequest.Builder drawScoreRequest() {
-        return createScoreRequest(feature -> drawColumn(feature, CANDIDATE_COUNT))
-                .setIncludePredictions(true);
+        ScoreRequest.Builder request = createScoreRequest(feature -> drawColumn(feature, CANDIDATE_COUNT));
+        if (!schema.objectives().isEmpty() && random.nextBoolean()) {
+            schema.objectives().forEach(objective -> request.putObjectiveWeights(objective, random.nextFloat(-1, 2)));
+            request.setTopK(random.nextInt(1, 2 * CANDIDATE_COUNT)).setExplain(random.nextInt(8) == 0);
+        }
+        return request.setIncludePredictions(true);
     }
 
     /** Creates a request with enough candidates to include each shard. */

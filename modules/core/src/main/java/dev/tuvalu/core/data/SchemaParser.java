@@ -31,7 +31,7 @@ public final class SchemaParser {
 
     /** Field names of the JSON interface, in which features are fields too. */
     private static final ImmutableSet<String> RESERVED_FEATURE_NAMES =
-            ImmutableSet.of("action", "candidates", "min_token", "max_wait_ms", "allow_stale", "include_predictions");
+            ImmutableSet.of("action", "candidates", "min_token", "max_wait_ms", "allow_stale");
 
     /** Column names of an event file, in which features and objectives are columns too. */
     private static final ImmutableSet<String> RESERVED_OBJECTIVE_NAMES =

@@ -7,6 +7,7 @@ import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.core.data.Rankings;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 
@@ -17,6 +18,9 @@ public record RequestMemory(Schema schema) {
 
     /** The floats of a response are in a list that grows by half, and then in the serialized message. */
     private static final int RESPONSE_WEIGHT_BYTES = 14;
+
+    /** In JSON a term has the names of two features, in a chunk and in the joined response; the first objective's appear twice. */
+    private static final int EXPLAINED_TERM_BYTES = 128;
 
     /** Above the batch_id, token and names of any valid request. */
     private static final int MAX_TEXT_BYTES = 1 << 20;
@@ -55,11 +59,15 @@ public record RequestMemory(Schema schema) {
     }
 
     public long estimateScore(ScoreRequest request) {
-        long scoreCount = (long) schema.objectives().size() * schema.countCandidates(request);
+        long resultCount = Rankings.countResults(request, schema.countCandidates(request));
+        long scoreCount = schema.objectives().size() * resultCount;
         if (request.getIncludePredictions()) {
-            scoreCount += scoreCount + schema.countCandidates(request);
+            scoreCount += scoreCount + resultCount;
         }
-        return countIds(request) * computeReadBytes() + scoreCount * RESPONSE_WEIGHT_BYTES;
+        long termCount = request.getExplain() ? resultCount * Rankings.countTerms(schema) : 0;
+        return countIds(request) * computeReadBytes()
+                + scoreCount * RESPONSE_WEIGHT_BYTES
+                + termCount * EXPLAINED_TERM_BYTES;
     }
 
     /** Counts a missing value as one ID. */

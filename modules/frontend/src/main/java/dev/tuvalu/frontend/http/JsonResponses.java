@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.MapEntry;
 import com.google.protobuf.Message;
@@ -48,11 +49,18 @@ final class JsonResponses {
     }
 
     static void writeScores(JsonGenerator json, ScoreRequest request, ScoreResponse response) throws IOException {
+        if (request.hasTopK()) {
+            json.writeFieldName("indexes");
+            json.writeArray(Ints.toArray(response.getIndexesList()), 0, response.getIndexesCount());
+        }
         writeFloats(json, "scores", response.getScoresList());
         writeObjectives(json, "objective_scores", response.getObjectiveScoresList());
         if (request.getIncludePredictions()) {
             writeFloats(json, "predictions", response.getPredictionsList());
             writeObjectives(json, "objective_predictions", response.getObjectivePredictionsList());
+        }
+        if (request.getExplain()) {
+            JsonExplanations.writeExplanations(json, response);
         }
         writeVersions(json, response.getVersions());
         json.writeNumberField("dense_version", response.getDenseVersion());

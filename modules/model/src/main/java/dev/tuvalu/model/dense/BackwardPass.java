@@ -82,7 +82,8 @@ public final class BackwardPass {
         for (int objective = 0; objective < losses.length; objective++) {
             computeJacobians(network, objective, count);
             inputGradients.addObjective(objective, inputJacobians);
-            scaleGradients.addGlobalBiasGradient(network, objective, losses[objective].selectForGlobalBias(count), count);
+            scaleGradients.addGlobalBiasGradient(
+                    network, objective, losses[objective].selectForGlobalBias(count), count);
         }
 
         denseGradient.addEvents(count, weightSum);

@@ -1,8 +1,8 @@
 package dev.tuvalu.model.dense;
 
-import java.util.Arrays;
 import dev.tuvalu.core.data.EventLabels;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The weight sum and the event count of each label of each objective, from which {@link LossDerivatives} takes the mean
@@ -35,7 +35,9 @@ public final class LabelWeights {
 
     static int getEncodedBytes(int objectiveCount, int version) {
         return 4 * objectiveCount * Float.BYTES
-                + (version >= LateLabels.FIRST_VERSION ? 2 * objectiveCount * Float.BYTES + LateLabels.getEncodedBytes(objectiveCount) : 0);
+                + (version >= LateLabels.FIRST_VERSION
+                        ? 2 * objectiveCount * Float.BYTES + LateLabels.getEncodedBytes(objectiveCount)
+                        : 0);
     }
 
     static int getEncodedBytes(int objectiveCount) {
@@ -96,7 +98,8 @@ public final class LabelWeights {
      * events give a result near 1.
      */
     double getDispersion(int objective) {
-        return Math.max(MIN_DISPERSION, 1 - computeFractionRatio(2 * objective) - computeFractionRatio(2 * objective + 1));
+        return Math.max(
+                MIN_DISPERSION, 1 - computeFractionRatio(2 * objective) - computeFractionRatio(2 * objective + 1));
     }
 
     /** Returns {@code m * (1 - m)} for the mean label {@code m}. Requires a dispersion below 1. */

@@ -79,7 +79,7 @@ final class LossDerivatives {
     void setPastLabels(DenseNetwork network, int objective) {
         LabelWeights past = network.getLabelWeights();
         dispersion = (float) past.getDispersion(objective);
- meanVariance = (float) past.getVarianceAtMean(objective);
+        meanVariance = (float) past.getVarianceAtMean(objective);
         lateFactor = (float) past.getLateLabels().getScaleFactor(objective, network.getGlobalBias(objective));
         countedShare = (float) (1 - (1 - lateFactor) * past.getLateShare(objective));
     }
@@ -94,7 +94,8 @@ final class LossDerivatives {
             float precision = dispersion == 1 ? 1 : computePrecision(variance);
             precisions[event] = precision;
             float label = labels.getLabel(index, objective);
-            double eventWeight = labels.hasLabel(index, objective) ? (double) precision * labels.getWeight(index, objective) : 0;
+            double eventWeight =
+                    labels.hasLabel(index, objective) ? (double) precision * labels.getWeight(index, objective) : 0;
             boolean isLate = labels.isLate(index);
             var positiveWeight = (float) (eventWeight * label * weightFactors[1]);
             var negativeWeight = (float) (eventWeight * ((isLate ? 0 : 1) - label) * weightFactors[0]);
@@ -125,7 +126,9 @@ final class LossDerivatives {
         }
         LossDerivatives selected = getSelection();
         for (int event = 0; event < count; event++) {
-            selected.errors[event] = lateEvents[event] ? lateFactor * errors[event] : errors[event] - (1 - countedShare) * zeroLabelErrors[event];
+            selected.errors[event] = lateEvents[event]
+                    ? lateFactor * errors[event]
+                    : errors[event] - (1 - countedShare) * zeroLabelErrors[event];
             selected.exactCurvatures[event] = countedShare * exactCurvatures[event];
         }
         return selected;
@@ -149,7 +152,8 @@ final class LossDerivatives {
      * Tweedie loss does. The factor does not depend on the label, so it keeps the predictions unbiased.
      */
     private float computePrecision(float variance) {
-        float ratio = Math.clamp(meanVariance / Math.max(variance, Float.MIN_NORMAL), 1 / MAX_VARIANCE_RATIO, MAX_VARIANCE_RATIO);
+        float ratio = Math.clamp(
+                meanVariance / Math.max(variance, Float.MIN_NORMAL), 1 / MAX_VARIANCE_RATIO, MAX_VARIANCE_RATIO);
         return (1 + (1 - dispersion) * ((float) Math.sqrt(ratio) - 1)) / dispersion;
     }
 

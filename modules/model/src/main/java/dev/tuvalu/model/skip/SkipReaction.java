@@ -31,19 +31,13 @@ public record SkipReaction(SkipFeatures features, KeyBatch keys, RowIndexes rowI
     /** The number of ranges that the normal floats hold. More demotions divide them, so close predictions can get equal scores. */
     private static final int FULL_RANGE_COUNT = 4;
 
-    /**
-     * Replaces the predictions of a request, which are by objective and candidate, with its scores. A user without a row is scored as a new
-     * one, even before her records are removed.
-     */
-    public void demoteCandidates(RowBatch rows, float[][] predictions, int candidateCount) {
-        if (demotions.length > 0 && rows.getPresence()[user]) {
-            for (int candidate = 0; candidate < candidateCount; candidate++) {
-                demoteCandidate(predictions, candidate);
-            }
-        }
+    /** Returns whether any candidate can be demoted. A user without a row is scored as a new one, even before her records are removed. */
+    public boolean isActive(RowBatch rows) {
+        return demotions.length > 0 && rows.getPresence()[user];
     }
 
-    int computeDepth(int candidate) {
+    /** Requires {@link #isActive}. */
+    public int computeDepth(int candidate) {
         int depth = 0;
         int end = features.getCategoryStart(rowIndexes, candidate + 1);
         for (int offset = features.getCategoryStart(rowIndexes, candidate); offset < end; offset++) {
@@ -54,7 +48,7 @@ public record SkipReaction(SkipFeatures features, KeyBatch keys, RowIndexes rowI
         return depth;
     }
 
-    /** The same for one candidate of a user who has a row. */
+    /** Replaces one candidate of {@code predictions}, which are by objective and candidate, with its scores. Requires a user who has a row. */
     public void demoteCandidate(float[][] predictions, int candidate) {
         int depth = computeDepth(candidate);
         for (float[] values : predictions) {
@@ -62,7 +56,8 @@ public record SkipReaction(SkipFeatures features, KeyBatch keys, RowIndexes rowI
         }
     }
 
-    static float demoteProbability(float probability, int depth, int maxDepth) {
+    /** {@code maxDepth} is the length of {@link #demotions}. */
+    public static float demoteProbability(float probability, int depth, int maxDepth) {
         if (depth == 0) {
             return probability;
         }

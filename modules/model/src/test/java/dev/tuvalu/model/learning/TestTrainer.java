@@ -110,14 +110,14 @@ final class TestTrainer implements AutoCloseable {
         trainer.getModel().readRows(keys, rows);
         float[][] values = scorer.scoreCandidates(trainer.getModel().getNetwork(), keys, rows, rowIndexes, 1);
         int user = skipFeatures.findUser(rowIndexes, 0);
-        if (withReaction && user >= 0) {
+        if (withReaction && user >= 0 && rows.getPresence()[user]) {
             new SkipReaction(
                             skipFeatures,
                             keys,
                             rowIndexes,
                             user,
                             trainer.getModel().readDemotions(keys, user))
-                    .demoteCandidates(rows, values, 1);
+                    .demoteCandidate(values, 0);
         }
         return values[0][0];
     }

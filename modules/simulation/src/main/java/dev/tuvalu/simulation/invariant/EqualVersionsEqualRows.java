@@ -2,14 +2,11 @@ package dev.tuvalu.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
 
-import com.google.common.collect.Lists;
-import com.google.common.primitives.Floats;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.v1.Column;
-import dev.tuvalu.api.v1.ObjectiveScores;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -18,8 +15,8 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.Scorer;
 import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.ranking.Ranker;
 import dev.tuvalu.model.row.RowIndexes;
 import dev.tuvalu.model.skip.SkipFeatures;
 import dev.tuvalu.model.skip.SkipReaction;
@@ -27,9 +24,7 @@ import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.simulation.history.RowValue;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.LongToIntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Every row, prediction and score equals that of the reference copy at the reported versions. So all copies agree, expired rows
@@ -39,13 +34,13 @@ final class EqualVersionsEqualRows implements Invariant {
     private final History history;
     private final Schema schema;
     private final ModelSettings modelSettings;
-    private final Scorer scorer;
+    private final Ranker ranker;
 
     EqualVersionsEqualRows(History history) {
         this.history = history;
         this.schema = history.getSchema();
         this.modelSettings = ModelSettings.fromConfig(history.getConfig());
-        this.scorer = new Scorer(schema, modelSettings);
+        this.ranker = new Ranker(schema, modelSettings);
     }
 
     @Override
@@ -104,56 +99,29 @@ final class EqualVersionsEqualRows implements Invariant {
         }
         ByteString network = history.getEncodedNetwork(response.getDenseVersion());
         int candidateCount = schema.countCandidates(request);
-        float[][] values = scorer.scoreCandidates(
-                DenseNetwork.decode(schema, modelSettings, network), keys, rows, rowIndexes, candidateCount);
-        if (request.getIncludePredictions()) {
-            verifyValues(
-                    "predictions",
-                    response.getPredictionsList(),
-                    response.getObjectivePredictionsList(),
-                    values,
-                    candidateCount,
-                    read);
-        }
         var features = new SkipFeatures(schema, modelSettings);
         int user = features.findUser(rowIndexes, 0);
+        long[] demotions = {};
         if (user >= 0) {
             int shard = keys.getShard(user, schema.shardCount());
-            long[] demotions = history.getShard(shard).getDemotions(keys.getHash(user), read.getVersion(shard));
-            new SkipReaction(features, keys, rowIndexes, user, demotions)
-                    .demoteCandidates(rows, values, candidateCount);
+            demotions = history.getShard(shard).getDemotions(keys.getHash(user), read.getVersion(shard));
         }
-        verifyValues(
-                "scores", response.getScoresList(), response.getObjectiveScoresList(), values, candidateCount, read);
-    }
-
-    private void verifyValues(
-            String name,
-            List<Float> firstValues,
-            List<ObjectiveScores> objectives,
-            float[][] expectedValues,
-            int candidateCount,
-            ObservedRead read) {
-        List<List<Float>> expected = IntStream.range(0, expectedValues.length)
-                .mapToObj(objective -> Lists.transform(
-                        Floats.asList(expectedValues[objective]).subList(0, candidateCount),
-                        value -> value * schema.getMaxValue(objective)))
-                .toList();
-        verify(
-                firstValues.equals(expected.getFirst()),
-                "Wrong %s=%s: expected=%s, read=%s",
-                name,
-                firstValues,
-                expected.getFirst(),
-                read);
-        verify(
-                Lists.transform(objectives, ObjectiveScores::getScoresList)
-                        .equals(expected.subList(0, schema.objectives().size())),
-                "Wrong objective_%s=%s: expected=%s, read=%s",
-                name,
-                objectives,
-                expected,
-                read);
+        ScoreResponse expected = ranker.rankCandidates(
+                        request,
+                        candidateCount,
+                        DenseNetwork.decode(schema, modelSettings, network),
+                        rows,
+                        new SkipReaction(features, keys, rowIndexes, user, demotions))
+                .build();
+        ScoreResponse actual = response.toBuilder()
+                .clearVersions()
+                .clearDenseVersion()
+                .clearAgeMs()
+                .clearStale()
+                .clearTokenReflected()
+                .clearReplica()
+                .build();
+        verify(actual.equals(expected), "Wrong scores=%s: expected=%s, read=%s", actual, expected, read);
     }
 
     private RowValue getExpectedRow(ObservedRead read, RowKey key) {
