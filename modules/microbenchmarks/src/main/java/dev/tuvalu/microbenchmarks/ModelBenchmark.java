@@ -1,97 +1,171 @@
 package dev.tuvalu.microbenchmarks;
 
+import com.google.protobuf.ByteString;
+import dev.tuvalu.model.dense.DenseOptimizer;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.EventBatch;
-import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.Scorer;
 import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.learning.Evaluator;
 import dev.tuvalu.model.learning.TrainingBatch;
 import dev.tuvalu.model.row.RowIndexes;
+import dev.tuvalu.workload.Population;
+import dev.tuvalu.workload.ProductionTraffic;
+import dev.tuvalu.workload.TrafficGenerator;
+import dev.tuvalu.workload.TrafficMix;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.openjdk.jmh.annotations.Benchmark;
-import org.openjdk.jmh.annotations.BenchmarkMode;
-import org.openjdk.jmh.annotations.Fork;
-import org.openjdk.jmh.annotations.Measurement;
-import org.openjdk.jmh.annotations.Mode;
-import org.openjdk.jmh.annotations.OutputTimeUnit;
-import org.openjdk.jmh.annotations.Scope;
-import org.openjdk.jmh.annotations.State;
-import org.openjdk.jmh.annotations.Warmup;
-import org.openjdk.jmh.infra.Blackhole;
 
-/** The model's arithmetic without table lookups: one scoring request, and a worker's part of one batch. */
-@State(Scope.Thread)
-@BenchmarkMode(Mode.AverageTime)
-@OutputTimeUnit(TimeUnit.MICROSECONDS)
-@Warmup(iterations = 3, time = 1)
-@Measurement(iterations = 3, time = 1)
-@Fork(3)
-public class ModelBenchmark {
+/**
+ * Prints the thread CPU time of the model: for a scoring request and a worker's batch without table lookups, and for all of training in one
+ * process. Arguments: {@code default}, {@code production} or a feature count, and optionally the events per batch. A feature count has
+ * five objectives, and single IDs that are divided evenly between the sides.
+ */
+public final class ModelBenchmark {
     private static final int CANDIDATE_COUNT = 200;
-    private static final int BATCH_EVENTS = 1000;
+    private static final int ROW_COUNT = 20_000_000;
+    private static final int INPUT_COUNT = 16;
+    private static final int ROUND_COUNT = 15;
+    private static final long ROUND_NANOS = 200_000_000;
+    private static final int STEP_EVENTS = 5_000;
 
-    private final Config config = ConfigFactory.load();
-    private final Schema schema = Schema.fromConfig(config);
-    private final ModelSettings settings = ModelSettings.fromConfig(config);
-    private final DenseNetwork network = DenseNetwork.createInitial(schema, settings);
-    private final Scorer scorer = new Scorer(schema, settings);
-    private final KeyBatch candidateKeys = new KeyBatch();
-    private final RowBatch candidateRows = new RowBatch(schema);
-    private final RowIndexes rowIndexes = new RowIndexes(schema.getFeatureCount(), 0);
-    private final EventBatch events = new EventBatch(schema);
-    private final TrainingBatch batch = new TrainingBatch(schema, settings);
+    private final SplittableRandom random = new SplittableRandom(3);
+    private final Population population = new Population(ROW_COUNT, 1);
+    private final TrafficGenerator generator = new TrafficGenerator(population, TrafficMix.PEAK, 2);
+    private final ProductionTraffic production = new ProductionTraffic(population, 3);
+    private final EventBatch baseEvents = new EventBatch(Population.FEATURES.size());
+    private final boolean isProduction;
+    private final Config config;
+    private final Schema schema;
+    private final ModelSettings settings;
+    private final DenseNetwork network;
 
-    public ModelBenchmark() {
+    private ModelBenchmark(String schemaName) {
+        isProduction = schemaName.equals("production");
+        config = ConfigFactory.parseString(formatSchema(schemaName)).withFallback(ConfigFactory.load());
+        schema = Schema.fromConfig(config);
+        settings = ModelSettings.fromConfig(config);
+        network = DenseNetwork.createInitial(schema, settings);
+    }
 
-        for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
-            int idCount = schema.getFeature(feature).getMaxIdCount();
-            int[] starts = IntStream.rangeClosed(0, CANDIDATE_COUNT)
-                    .map(candidate -> candidate * idCount)
-                    .toArray();
-            rowIndexes.addFeature(
-                    feature,
-                    CANDIDATE_COUNT * idCount,
-                    schema.getFeature(feature).hasVariableIdCount() ? starts : null);
+    public static void main(String[] arguments) {
+        var benchmark = new ModelBenchmark(arguments[0]);
+        benchmark.measureScoring();
+        benchmark.measureGradients(arguments.length > 1 ? Integer.parseInt(arguments[1]) : 500);
+        benchmark.measureTraining();
+    }
+
+    private static String formatSchema(String name) {
+        if (name.equals("default") || name.equals("production")) {
+            return name.equals("default") ? "" : ProductionTraffic.CONFIG;
         }
-        candidateRows.reserveRows(rowIndexes.getSize());
-        fillRows(candidateRows);
-        IntStream.range(0, rowIndexes.getSize()).forEach(id -> candidateKeys.add(0, id));
-        Arrays.setAll(rowIndexes.getIndexes(), index -> index);
-        var source = new SyntheticEvents(200_000_000, BATCH_EVENTS * schema.getMaxIdsPerEvent());
-        for (int event = 0; event < BATCH_EVENTS; event++) {
-            source.addEvent(schema, event, events);
+        var features = new StringBuilder(String.join(",", Population.FEATURES));
+        var sides = new StringBuilder();
+        for (int feature = Population.FEATURES.size(); feature < Integer.parseInt(name); feature++) {
+            features.append(",f").append(feature);
+            sides.append("features.f%d.side = %s\n".formatted(feature, feature % 2 == 0 ? "request" : "candidate"));
         }
+        return sides + "model { features = [" + features + "], objectives = [a, b, c, d, e] }";
+    }
+
+    /** The request's side is that of a batch's first event. */
+    private void measureScoring() {
+        var scorer = new Scorer(schema, settings);
+        List<TrainingBatch> requests = createBatches(CANDIDATE_COUNT);
+        printTimes("Scoring, us per request", 1, index -> {
+            TrainingBatch request = requests.get(index % INPUT_COUNT);
+            RowIndexes rowIndexes = request.getRowIndexes();
+            scorer.scoreCandidates(network, request.getKeys(), request.getRows(), rowIndexes, CANDIDATE_COUNT);
+        });
+    }
+
+    private void measureGradients(int batchEvents) {
+        List<TrainingBatch> batches = createBatches(batchEvents);
+        DenseNetwork trained = trainNetwork(batches);
+        printTimes("Gradients, us per event", batchEvents, index -> batches.get(index % 2).computeGradients(trained));
+    }
+
+    /** Returns a network past its warm-up, during which a batch can take two passes. */
+    private DenseNetwork trainNetwork(List<TrainingBatch> batches) {
+        var result = new DenseOptimizer.Result(network, ByteString.EMPTY, 0);
+        var optimizer = new DenseOptimizer(schema, settings);
+        for (int step = 0; step < 200; step++) {
+            TrainingBatch batch = batches.get(step % INPUT_COUNT);
+            batch.computeGradients(result.network());
+            result = optimizer.applyGradients(result.network(), result.state(), List.of(batch.encodeDenseGradient()));
+        }
+        return result.network();
+    }
+
+    private void measureTraining() {
+        try (var evaluator = new Evaluator(schema, config, SyntheticEvents.TICK)) {
+            printTimes("Training with its table and the generator, us per event", STEP_EVENTS, step -> {
+                for (int event = 0; event < STEP_EVENTS; event++) {
+                    addEvent(evaluator.startEvent(step * SyntheticEvents.TICK.toMillis()));
+                }
+            });
+        }
+    }
+
+    private List<TrainingBatch> createBatches(int eventCount) {
+        return IntStream.range(0, INPUT_COUNT).mapToObj(_ -> createBatch(eventCount)).toList();
+    }
+
+    private TrainingBatch createBatch(int eventCount) {
+        var events = new EventBatch(schema);
+        IntStream.range(0, eventCount).forEach(_ -> addEvent(events));
+        var batch = new TrainingBatch(schema, settings);
         batch.prepareEvents(events);
-        fillRows(batch.getRows());
-    }
-
-    @Benchmark
-    public float[][] score200Candidates() {
-        return scorer.scoreCandidates(network, candidateKeys, candidateRows, rowIndexes, CANDIDATE_COUNT);
-    }
-
-    @Benchmark
-    public void computeGradientsOf1000Events(Blackhole blackhole) {
-        batch.prepareEvents(events);
-        batch.computeGradients(network);
-        for (int shard = 0; shard < schema.shardCount(); shard++) {
-            blackhole.consume(batch.encodeGradients(shard));
-        }
-        blackhole.consume(batch.encodeDenseGradient());
-    }
-
-    private static void fillRows(RowBatch rows) {
-        var random = new SplittableRandom(3);
+        RowBatch rows = batch.getRows();
         for (int index = 0; index < rows.getWeights().length; index++) {
             rows.getWeights()[index] = (short) random.nextInt(-1000, 1000);
         }
         Arrays.fill(rows.getPresence(), true);
+        return batch;
+    }
+
+    private void addEvent(EventBatch target) {
+        baseEvents.clear();
+        generator.addEvents(baseEvents, 1);
+        if (isProduction) {
+            production.addEvent(baseEvents, 0, target);
+            return;
+        }
+        for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
+            // Further features have from 4 to 65,536 IDs.
+            target.addId(feature, feature < Population.FEATURES.size() ? baseEvents.getColumn(feature)[0] : random.nextInt(4 << (feature % 15)));
+        }
+        int otherLabels = random.nextInt(1 << schema.getObjectiveCount()) & ~1;
+        target.finishEvent(baseEvents.getLabels()[0] | otherLabels, 0, 1);
+    }
+
+    /** The first third of the rounds is the warm-up. */
+    private static void printTimes(String name, int unitsPerCall, IntConsumer operation) {
+        var micros = new double[ROUND_COUNT];
+        int callIndex = 0;
+        for (int round = -ROUND_COUNT / 2; round < ROUND_COUNT; round++) {
+            long startNanos = getCpuNanos();
+            int firstCall = callIndex;
+            while (getCpuNanos() - startNanos < ROUND_NANOS) {
+                for (int units = 0; units < 100; units += unitsPerCall) {
+                    operation.accept(callIndex++);
+                }
+            }
+            micros[Math.max(0, round)] = (getCpuNanos() - startNanos) / 1e3 / (callIndex - firstCall) / unitsPerCall;
+        }
+        Arrays.sort(micros);
+        System.out.printf("%s: %.2f (%.2f to %.2f)%n", name, micros[ROUND_COUNT / 2], micros[0], micros[ROUND_COUNT - 1]);
+    }
+
+    private static long getCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 }

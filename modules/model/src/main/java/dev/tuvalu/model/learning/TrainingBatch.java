@@ -120,7 +120,7 @@ public final class TrainingBatch {
         return rows;
     }
 
-    RowIndexes getRowIndexes() {
+    public RowIndexes getRowIndexes() {
         return rowIndexes;
     }
 
