@@ -1,7 +1,6 @@
 package dev.tuvalu.microbenchmarks;
 
 import com.google.protobuf.ByteString;
-import dev.tuvalu.model.dense.DenseOptimizer;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.EventBatch;
@@ -10,6 +9,7 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.Scorer;
 import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.dense.DenseOptimizer;
 import dev.tuvalu.model.learning.Evaluator;
 import dev.tuvalu.model.learning.TrainingBatch;
 import dev.tuvalu.model.row.RowIndexes;
@@ -19,6 +19,7 @@ import dev.tuvalu.workload.TrafficGenerator;
 import dev.tuvalu.workload.TrafficMix;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
@@ -35,6 +36,7 @@ public final class ModelBenchmark {
     private static final int INPUT_COUNT = 16;
     private static final int ROUND_COUNT = 15;
     private static final long ROUND_NANOS = 200_000_000;
+    private static final int MIN_UNITS_PER_CLOCK_READ = 20;
     private static final int STEP_EVENTS = 5_000;
 
     private final SplittableRandom random = new SplittableRandom(3);
@@ -47,6 +49,7 @@ public final class ModelBenchmark {
     private final Schema schema;
     private final ModelSettings settings;
     private final DenseNetwork network;
+    private int callCount;
 
     private ModelBenchmark(String schemaName) {
         isProduction = schemaName.equals("production");
@@ -76,21 +79,28 @@ public final class ModelBenchmark {
         return sides + "model { features = [" + features + "], objectives = [a, b, c, d, e] }";
     }
 
-    /** The request's side is that of a batch's first event. */
+    /** The request's side is that of a batch's first event. Requests share their rows, which a lookup would have left in the cache. */
     private void measureScoring() {
         var scorer = new Scorer(schema, settings);
         List<TrainingBatch> requests = createBatches(CANDIDATE_COUNT);
+        RowBatch rows = requests.stream()
+                .map(TrainingBatch::getRows)
+                .max(Comparator.comparingInt(batch -> batch.getWeights().length))
+                .orElseThrow();
         printTimes("Scoring, us per request", 1, index -> {
             TrainingBatch request = requests.get(index % INPUT_COUNT);
             RowIndexes rowIndexes = request.getRowIndexes();
-            scorer.scoreCandidates(network, request.getKeys(), request.getRows(), rowIndexes, CANDIDATE_COUNT);
+            scorer.scoreCandidates(network, request.getKeys(), rows, rowIndexes, CANDIDATE_COUNT);
         });
     }
 
     private void measureGradients(int batchEvents) {
         List<TrainingBatch> batches = createBatches(batchEvents);
         DenseNetwork trained = trainNetwork(batches);
-        printTimes("Gradients, us per event", batchEvents, index -> batches.get(index % 2).computeGradients(trained));
+        printTimes(
+                "Gradients, us per event",
+                batchEvents,
+                index -> batches.get(index % 2).computeGradients(trained));
     }
 
     /** Returns a network past its warm-up, during which a batch can take two passes. */
@@ -116,7 +126,9 @@ public final class ModelBenchmark {
     }
 
     private List<TrainingBatch> createBatches(int eventCount) {
-        return IntStream.range(0, INPUT_COUNT).mapToObj(_ -> createBatch(eventCount)).toList();
+        return IntStream.range(0, INPUT_COUNT)
+                .mapToObj(_ -> createBatch(eventCount))
+                .toList();
     }
 
     private TrainingBatch createBatch(int eventCount) {
@@ -141,28 +153,40 @@ public final class ModelBenchmark {
         }
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
             // Further features have from 4 to 65,536 IDs.
-            target.addId(feature, feature < Population.FEATURES.size() ? baseEvents.getColumn(feature)[0] : random.nextInt(4 << (feature % 15)));
+            target.addId(
+                    feature,
+                    feature < Population.FEATURES.size()
+                            ? baseEvents.getColumn(feature)[0]
+                            : random.nextInt(4 << (feature % 15)));
         }
         int otherLabels = random.nextInt(1 << schema.getObjectiveCount()) & ~1;
         target.finishEvent(baseEvents.getLabels()[0] | otherLabels, 0, 1);
     }
 
-    /** The first third of the rounds is the warm-up. */
-    private static void printTimes(String name, int unitsPerCall, IntConsumer operation) {
-        var micros = new double[ROUND_COUNT];
-        int callIndex = 0;
-        for (int round = -ROUND_COUNT / 2; round < ROUND_COUNT; round++) {
-            long startNanos = getCpuNanos();
-            int firstCall = callIndex;
-            while (getCpuNanos() - startNanos < ROUND_NANOS) {
-                for (int units = 0; units < 100; units += unitsPerCall) {
-                    operation.accept(callIndex++);
-                }
+    private void printTimes(String name, int unitsPerCall, IntConsumer operation) {
+        warmUp(unitsPerCall, operation);
+        double[] micros = IntStream.range(0, ROUND_COUNT)
+                .mapToDouble(_ -> measureRound(unitsPerCall, operation))
+                .sorted()
+                .toArray();
+        System.out.printf(
+                "%s: %.2f (%.2f to %.2f)%n", name, micros[ROUND_COUNT / 2], micros[0], micros[ROUND_COUNT - 1]);
+    }
+
+    private void warmUp(int unitsPerCall, IntConsumer operation) {
+        IntStream.range(0, ROUND_COUNT).forEach(_ -> measureRound(unitsPerCall, operation));
+    }
+
+    /** Returns the microseconds per unit. */
+    private double measureRound(int unitsPerCall, IntConsumer operation) {
+        long startNanos = getCpuNanos();
+        int firstCall = callCount;
+        while (getCpuNanos() - startNanos < ROUND_NANOS) {
+            for (int units = 0; units < MIN_UNITS_PER_CLOCK_READ; units += unitsPerCall) {
+                operation.accept(callCount++);
             }
-            micros[Math.max(0, round)] = (getCpuNanos() - startNanos) / 1e3 / (callIndex - firstCall) / unitsPerCall;
         }
-        Arrays.sort(micros);
-        System.out.printf("%s: %.2f (%.2f to %.2f)%n", name, micros[ROUND_COUNT / 2], micros[0], micros[ROUND_COUNT - 1]);
+        return (getCpuNanos() - startNanos) / 1e3 / (callCount - firstCall) / unitsPerCall;
     }
 
     private static long getCpuNanos() {

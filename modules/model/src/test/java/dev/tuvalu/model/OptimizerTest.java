@@ -7,6 +7,7 @@ import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.model.dense.DenseGradient;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.model.dense.DenseOptimizer;
+import dev.tuvalu.model.math.Matrix;
 import dev.tuvalu.model.row.RowGradients;
 import dev.tuvalu.model.row.RowOptimizer;
 import java.nio.ByteBuffer;
@@ -102,7 +103,7 @@ class OptimizerTest {
         gradients.growTo(1);
         for (int event = 0; event < 100_000; event++) {
             gradients.countEvent(0);
-            gradients.addEmbeddingGradient(0, 1, 1, new float[dimension], 0, 0, 0, 1);
+            gradients.addEmbeddingGradient(0, 1, 1, Matrix.allocateRow(dimension), 0, 0, 1);
         }
         int stateWithEvidence = 0x8000;
         var update = new float[dimension + 1];

@@ -18,10 +18,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scores requests in JVMs with other vector widths and compilers, and compares the bits with a constant. */
 class ReproducibilityTest {
-    /** With the initial scales. Release 0.1.0 gave these bits too. */
-    private static final int EXPECTED_DEFAULT_HASH = -1852558631;
+    /** With one objective and up to 16 dimensions, the kernels have the order of operations of release 0.1.0. */
+    private static final int EXPECTED_NARROW_HASH = -1400790098;
 
-    private static final int EXPECTED_LIST_HASH = 645453206;
+    private static final int EXPECTED_WIDE_HASH = -485157274;
+
+    private static final int EXPECTED_LIST_HASH = 1045704053;
     private static final int CANDIDATE_COUNT = 70;
     private static final int ROW_COUNT = 1 + 3 * CANDIDATE_COUNT;
 
@@ -44,7 +46,11 @@ class ReproducibilityTest {
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
 
         assertThat(process.waitFor()).as(output).isZero();
-        assertThat(output).contains("hashes=[" + EXPECTED_DEFAULT_HASH + "]", "hashes=[" + EXPECTED_LIST_HASH + "]");
+        assertThat(output)
+                .contains(
+                        "hashes=[" + EXPECTED_NARROW_HASH + "]",
+                        "hashes=[" + EXPECTED_WIDE_HASH + "]",
+                        "hashes=[" + EXPECTED_LIST_HASH + "]");
     }
 
     /** Prints the distinct results of enough repetitions to pass through every JIT tier. */
@@ -53,12 +59,14 @@ class ReproducibilityTest {
 
         static void main() {
             var random = new Random(5);
-            TestModel model = TestModel.parseConfig("model.dimension = 21");
-            int scaleOffset = new ModelShape(model.schema(), model.settings()).getBiasScaleOffset(0);
-            DenseNetwork network = model.createRandomNetwork(random, scaleOffset);
-            RowBatch rows = model.createRandomRows(ROW_COUNT, random);
-            printHashes(model, network, rows, (candidate, feature) ->
-                    new int[] {feature == 0 ? 0 : 1 + (feature - 1) * CANDIDATE_COUNT + candidate});
+            for (int dimension : new int[] {13, 21}) {
+                TestModel model = TestModel.parseConfig("model.dimension = " + dimension);
+                int scaleOffset = new ModelShape(model.schema(), model.settings()).getBiasScaleOffset(0);
+                DenseNetwork network = model.createRandomNetwork(random, scaleOffset);
+                RowBatch rows = model.createRandomRows(ROW_COUNT, random);
+                printHashes(model, network, rows, (candidate, feature) ->
+                        new int[] {feature == 0 ? 0 : 1 + (feature - 1) * CANDIDATE_COUNT + candidate});
+            }
 
             TestModel listModel = TestModel.parseConfig(
                     TestModel.LIST_OVERRIDES + "model.dimension = 21, model.objectives = [finish, like]");

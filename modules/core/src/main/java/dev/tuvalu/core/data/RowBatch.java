@@ -8,6 +8,9 @@ public final class RowBatch {
     /** The value of one fixed-point unit, which gives weights a range of [-8, 8). */
     public static final float WEIGHT_UNIT = 1f / 4096;
 
+    /** The array has this many further weights, so that a vector load may start anywhere in a row. */
+    public static final int PADDING_WEIGHTS = 16;
+
     private final int rowLength;
     private short[] weights = new short[0];
     private boolean[] presence = new boolean[0];
@@ -25,7 +28,7 @@ public final class RowBatch {
     public void reserveRows(int rowCount) {
         if (rowCount > presence.length) {
             int capacity = Math.max(rowCount, presence.length * 2);
-            weights = new short[capacity * rowLength];
+            weights = new short[capacity * rowLength + PADDING_WEIGHTS];
             presence = new boolean[capacity];
             eventCounts = new long[capacity];
         }

@@ -13,7 +13,7 @@ public final class SequentialDenseTrainer {
     private final BackwardPass backward;
     private final DenseGradient gradient;
     private final DenseOptimizer optimizer;
-    private final DenseNetwork network;
+    private DenseNetwork network;
     private final float[] evidence;
 
     public SequentialDenseTrainer(Schema schema, ModelSettings settings, InputBlock block) {
@@ -36,6 +36,9 @@ public final class SequentialDenseTrainer {
         InputGradients inputGradients = backward.propagateErrors(network, probabilities, labels, index, 1);
         backward.addDenseGradient(network, 1);
         optimizer.updateInPlace(network, evidence, gradient);
+        // The passes repack the weights only for another object.
+        network = new DenseNetwork(
+                gradient.getShape(), network.getParameters(), network.getLabelWeights(), network.getEmbeddingSeeds());
         return inputGradients;
     }
 }

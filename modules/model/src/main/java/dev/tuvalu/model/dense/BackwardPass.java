@@ -7,9 +7,7 @@ import dev.tuvalu.model.ModelShape;
 import dev.tuvalu.model.math.Matrix;
 import dev.tuvalu.model.math.MatrixMath;
 import dev.tuvalu.model.math.PairMath;
-import dev.tuvalu.model.math.VectorMath;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Differentiates the weighted log loss of the block that a {@link ForwardPass} has predicted. */
 public final class BackwardPass {
@@ -20,16 +18,13 @@ public final class BackwardPass {
     private final LayerGradients layerGradients;
     private final ScaleGradients scaleGradients;
     private final InputGradients inputGradients;
-    private final Matrix transposedWeights;
+    private final BackwardWeights weights;
 
     /** The derivatives of one objective's logits by the inputs. */
     private final Matrix inputJacobians;
 
-    /** For a single event, the partial sums of each input's Jacobian. */
-    private final Matrix inputProducts;
-
-    private final float[] pairScales;
-    private @Nullable DenseNetwork transposedNetwork;
+    /** The inputs of a block that trains the dense network, with a column per event. */
+    private final Matrix transposedInputs;
 
     /** Creates a pass that adds the dense network's gradient to {@code denseGradient}. */
     public BackwardPass(ForwardPass forward, DenseGradient denseGradient) {
@@ -39,12 +34,12 @@ public final class BackwardPass {
         losses = new LossDerivatives[shape.objectiveCount()];
         Arrays.setAll(losses, _ -> new LossDerivatives());
         layerGradients = new LayerGradients(forward, denseGradient);
-        scaleGradients = new ScaleGradients(block, denseGradient);
-        inputGradients = new InputGradients(shape, block.getOrder(), losses);
-        transposedWeights = Matrix.allocate(shape.hiddenUnitCount(), shape.getInputCount());
-        inputJacobians = Matrix.allocate(BLOCK_SIZE, shape.getInputCount());
-        inputProducts = Matrix.allocate(shape.getInputCount(), VectorMath.MAX_LANES);
-        pairScales = new float[shape.featureCount()];
+        scaleGradients = new ScaleGradients(forward, denseGradient);
+        weights = new BackwardWeights(shape, forward.getPackedNetwork());
+        inputGradients = new InputGradients(shape, block.getOrder(), losses, weights);
+        inputJacobians = Matrix.allocateBlock(shape.getInputCount() + shape.getPaddedDimension());
+        transposedInputs = Matrix.allocatePacked(
+                shape.getInputCount() + PairMath.TILE_POSITIONS * shape.getPaddedDimension(), BLOCK_SIZE);
     }
 
     /**
@@ -54,12 +49,12 @@ public final class BackwardPass {
      */
     public boolean normalizeWeights(DenseNetwork network, EventLabels labels) {
         denseGradient.getLabelWeights().addEvents(labels);
-        LabelWeights weights = network.getLabelWeights().mergeWith(denseGradient.getLabelWeights());
+        LabelWeights labelWeights = network.getLabelWeights().mergeWith(denseGradient.getLabelWeights());
         boolean isWeighted = labels.hasWeights();
         for (int objective = 0; objective < losses.length; objective++) {
             losses[objective].setPastLabels(network, objective);
             isWeighted |= losses[objective].setMeanWeights(
-                    weights.getMeanWeight(objective, 0), weights.getMeanWeight(objective, 1));
+                    labelWeights.getMeanWeight(objective, 0), labelWeights.getMeanWeight(objective, 1));
         }
         return isWeighted;
     }
@@ -67,8 +62,6 @@ public final class BackwardPass {
     /**
      * Propagates the errors of a block to its inputs and the global biases. Embeddings that were set after the prediction are used with their new values: two
      * absent rows read as zeros, which would give neither a gradient, so the caller sets their initial values first.
-     *
-     * <p>For a block of one event nothing of {@code network} is kept, so the caller may change it afterwards.
      *
      * @param first the index of the block's first event in {@code probabilities[objective]} and {@code labels}
      * @return the gradients of the block's inputs, which the next call overwrites
@@ -78,7 +71,8 @@ public final class BackwardPass {
         for (int objective = 0; objective < losses.length; objective++) {
             losses[objective].computeDerivatives(objective, probabilities[objective], labels, first, count);
         }
-        float weightSum = inputGradients.startBlock(network, first, count);
+        weights.setNetwork(network);
+        float weightSum = inputGradients.startBlock(first, count);
         for (int objective = 0; objective < losses.length; objective++) {
             computeJacobians(network, objective, count);
             inputGradients.addObjective(objective, inputJacobians);
@@ -92,58 +86,28 @@ public final class BackwardPass {
 
     /** Adds the gradient of the layers and scales for the block of the latest {@link #propagateErrors}. */
     public void addDenseGradient(DenseNetwork network, int count) {
+        block.getInputs().transposeTo(transposedInputs, count, shape.getInputCount());
         for (int objective = 0; objective < losses.length; objective++) {
-            scaleGradients.addGradients(network, objective, losses[objective].selectForScales(count), count);
+            scaleGradients.addGradients(
+                    network, transposedInputs, objective, losses[objective].selectForScales(count), count);
         }
-        layerGradients.addGradients(losses, count);
+        layerGradients.addGradients(transposedInputs, losses, count);
     }
 
     private void computeJacobians(DenseNetwork network, int objective, int count) {
-        int padded = shape.getPaddedDimension();
-        for (int position = 0; position < shape.featureCount(); position++) {
-            for (int other = 0; other < shape.featureCount(); other++) {
-                pairScales[other] = other == position
-                        ? 0
-                        : network.getPairScale(objective, Math.min(position, other), Math.max(position, other));
-            }
-            PairMath.computeJacobians(
-                    block.getInputs(),
-                    pairScales,
-                    network.getDimensionScales(objective),
-                    inputJacobians.skipColumns(position * padded),
-                    count,
-                    padded);
-        }
-        int unitCount = shape.hiddenUnitCount();
-        int inputCount = shape.getInputCount();
-        Matrix hiddenJacobians = layerGradients.computeJacobians(network, objective, count);
-        if (count == 1) {
-            // Transposing the weights would cost more than the event.
-            Arrays.fill(inputProducts.values(), 0);
-            MatrixMath.addPartialDotProducts(
-                    network.getHiddenWeights(), hiddenJacobians.repeatFirstRow(), inputProducts, inputCount, unitCount);
-            MatrixMath.addPartialSums(inputProducts, inputJacobians.values(), inputCount);
-        } else {
-            transposeWeights(network);
-            MatrixMath.addProduct(
-                    inputJacobians, hiddenJacobians, transposedWeights, inputJacobians, count, unitCount, inputCount);
-        }
-    }
-
-    @SuppressWarnings("ReferenceEquality") // Networks are immutable, so the same object has the same weights.
-    private void transposeWeights(DenseNetwork network) {
-        if (network == transposedNetwork) {
-            return;
-        }
-        transposedNetwork = network;
-        float[] source = network.getParameters();
-        float[] target = transposedWeights.values();
-        int unitCount = shape.hiddenUnitCount();
-        int inputCount = shape.getInputCount();
-        for (int unit = 0; unit < unitCount; unit++) {
-            for (int input = 0; input < inputCount; input++) {
-                target[unit * inputCount + input] = source[input * unitCount + unit];
-            }
-        }
+        weights.packed.pairMath.computeJacobians(
+                block.getInputs(),
+                weights.packed.pairScales[objective],
+                network.getDimensionScales(objective),
+                inputJacobians,
+                count);
+        MatrixMath.addProduct(
+                inputJacobians,
+                layerGradients.computeJacobians(network, objective, count),
+                weights.transposedWeights,
+                inputJacobians,
+                count,
+                shape.hiddenUnitCount(),
+                shape.getInputCount());
     }
 }

@@ -41,16 +41,18 @@ public final class DenseNetwork {
         this.shape = shape;
         this.labelWeights = labelWeights;
         this.parameters = parameters;
-        hiddenWeights = new Matrix(parameters, 0, shape.hiddenUnitCount());
-        hiddenBiases = new Matrix(parameters, shape.getHiddenBiasOffset(), 0);
+        hiddenWeights = Matrix.wrapRows(parameters, 0, shape.hiddenUnitCount());
+        hiddenBiases = Matrix.wrapRows(parameters, shape.getHiddenBiasOffset(), 0);
         outputWeights = new Matrix[shape.objectiveCount()];
-        Arrays.setAll(outputWeights, objective -> new Matrix(parameters, shape.getOutputWeightOffset(objective), 0));
+        Arrays.setAll(
+                outputWeights, objective -> Matrix.wrapRows(parameters, shape.getOutputWeightOffset(objective), 0));
         dimensionScales = new Matrix[shape.objectiveCount()];
         if (shape.hasDimensionScales()) {
             Arrays.setAll(
-                    dimensionScales, objective -> new Matrix(parameters, shape.getDimensionScaleOffset(objective), 0));
+                    dimensionScales,
+                    objective -> Matrix.wrapRows(parameters, shape.getDimensionScaleOffset(objective), 0));
         } else {
-            dimensionScales[0] = Matrix.allocate(1, shape.getPaddedDimension()).repeatFirstRow();
+            dimensionScales[0] = Matrix.allocateRow(shape.getPaddedDimension());
             Arrays.fill(dimensionScales[0].values(), 1);
         }
     }

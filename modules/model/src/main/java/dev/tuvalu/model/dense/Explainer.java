@@ -53,8 +53,8 @@ public final class Explainer {
         for (int objective = 0; objective < shape.objectiveCount(); objective++) {
             explanation.addTerms(network.getGlobalBias(objective));
             for (int position = 0; position < shape.featureCount(); position++) {
-                explanation.addTerms(
-                        network.getBiasScale(objective, position) * block.getBiases(objective, position)[0]);
+                explanation.addTerms(network.getBiasScale(objective, position)
+                        * block.getBiases(position).getValue(0, objective));
             }
             addPairTerms(network, objective, explanation);
             explanation.addTerms(

@@ -5,18 +5,16 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.ModelShape;
 import dev.tuvalu.model.math.Matrix;
-import dev.tuvalu.model.math.MatrixMath;
-import dev.tuvalu.model.math.VectorMath;
+import dev.tuvalu.model.math.RowConversion;
 import dev.tuvalu.model.row.RowIndexes;
 import java.util.Arrays;
 
 /**
- * The model's inputs for a block of events or candidates: for each feature, the mean of the event's rows in real units,
+ * The model's inputs for a block of events or candidates: for each feature, the sum of the event's rows times their shares, in real units,
  * or zeros if it has none.
  */
 public final class InputBlock {
-    /** The largest block, chosen so that its buffers stay in the L1 cache at the default model size. */
-    public static final int BLOCK_SIZE = 64;
+    public static final int BLOCK_SIZE = Matrix.BLOCK_ROWS;
 
     private final ModelShape shape;
     private final InputOrder order;
@@ -25,67 +23,77 @@ public final class InputBlock {
     /** Views of {@code inputs}, by position. */
     private final Matrix[] embeddings;
 
-    /** By objective, position and event. */
-    private final float[][][] biases;
+    /** By position, with a column per objective. */
+    private final Matrix[] biases;
 
+    private final RowConversion conversion;
+
+    // The arguments of RowConversion.poolRows.
+    private final int[] ends = new int[BLOCK_SIZE];
+    private final float[] factors = new float[BLOCK_SIZE];
     private final float[] shares = new float[2 * BLOCK_SIZE];
-    private int[] weightOffsets = new int[BLOCK_SIZE];
+    private int[] terms = new int[0];
 
     public InputBlock(Schema schema, ModelSettings settings) {
         shape = new ModelShape(schema, settings);
         order = new InputOrder(schema);
-        inputs = Matrix.allocate(BLOCK_SIZE, shape.getInputCount());
+        inputs = Matrix.allocateBlock(2 * shape.getInputCount());
         embeddings = new Matrix[shape.featureCount()];
         Arrays.setAll(embeddings, position -> inputs.skipColumns(position * shape.getPaddedDimension()));
-        biases = new float[shape.objectiveCount()][shape.featureCount()][BLOCK_SIZE];
+        biases = new Matrix[shape.featureCount()];
+        Arrays.setAll(biases, position -> embeddings[position].skipColumns(shape.getInputCount()));
+        conversion = new RowConversion(shape.dimension(), shape.objectiveCount(), shape.getInputCount());
     }
 
     /** Sets one feature of the block from the {@code count} events of {@code rowIndexes} that start at {@code first}. */
     public void setRows(int feature, RowBatch rows, RowIndexes rowIndexes, int first, int count) {
         int position = order.getPosition(feature);
-        short[] weights = rows.getWeights();
+        int[] indexes = rowIndexes.getIndexes();
         int start = rowIndexes.getStart(feature, first);
-        computeWeightOffsets(rows, rowIndexes, start, rowIndexes.getStart(feature, first + count) - start);
         if (rowIndexes.hasOneIdPerEvent(feature)) {
-            MatrixMath.convertRows(weights, weightOffsets, embeddings[position], count, shape.dimension());
-            for (int objective = 0; objective < biases.length; objective++) {
-                float[] target = biases[objective][position];
-                int column = shape.dimension() + objective;
-                for (int event = 0; event < count; event++) {
-                    target[event] = weights[weightOffsets[event] + column] * RowBatch.WEIGHT_UNIT;
-                }
-            }
-        } else if (rowIndexes.isNumeric(feature)) {
-            rowIndexes.writeShares(feature, first, count, shares);
-            for (int event = 0; event < count; event++) {
-                int from = rowIndexes.getStart(feature, first + event) - start;
-                int to = rowIndexes.getStart(feature, first + event + 1) - start;
-                interpolateRows(event, position, weights, from, to);
-            }
-        } else {
-            for (int event = 0; event < count; event++) {
-                int from = rowIndexes.getStart(feature, first + event) - start;
-                int to = rowIndexes.getStart(feature, first + event + 1) - start;
-                poolRows(event, position, weights, from, to);
-            }
+            conversion.convertRows(rows, indexes, start, embeddings[position], count);
+            return;
         }
+        boolean isNumeric = rowIndexes.isNumeric(feature);
+        int idCount = 0;
+        for (int event = 0; event < count; event++) {
+            int end = rowIndexes.getStart(feature, first + event + 1) - start;
+            // A list is divided by its length after the exact sum, so that its order has no effect.
+            factors[event] = isNumeric ? 1 : 1f / Math.max(1, end - idCount);
+            ends[event] = 2 * end;
+            idCount = end;
+        }
+        if (terms.length < 2 * idCount) {
+            terms = new int[4 * idCount];
+        }
+        if (isNumeric) {
+            rowIndexes.writeShares(feature, first, count, shares);
+        }
+        for (int index = 0; index < idCount; index++) {
+            terms[2 * index] = indexes[start + index];
+            terms[2 * index + 1] = Float.floatToRawIntBits(isNumeric ? shares[index] : 1);
+        }
+        conversion.poolRows(rows, terms, ends, factors, embeddings[position], count);
     }
 
     /** Sets one feature of one event from a row in real units, which starts at {@code offset}. */
     public void setRow(int event, int feature, float[] weights, int offset) {
         int position = order.getPosition(feature);
-        Matrix target = embeddings[position];
-        System.arraycopy(weights, offset, target.values(), target.getRowOffset(event), shape.dimension());
-        for (int objective = 0; objective < biases.length; objective++) {
-            biases[objective][position][event] = weights[offset + shape.dimension() + objective];
+        for (int column = 0; column < shape.dimension(); column++) {
+            inputs.values()[embeddings[position].getOffset(event, column)] = weights[offset + column];
         }
+        Matrix target = biases[position];
+        System.arraycopy(
+                weights,
+                offset + shape.dimension(),
+                target.values(),
+                target.getOffset(event, 0),
+                shape.objectiveCount());
     }
 
     /** Replaces an event's embedding with the given {@code share}, which was all zeros, by {@code weights}. */
     public void replaceAbsentEmbedding(int event, int feature, short[] weights, float share) {
-        Matrix target = embeddings[order.getPosition(feature)];
-        VectorMath.addScaled(
-                RowBatch.WEIGHT_UNIT * share, weights, target.values(), target.getRowOffset(event), shape.dimension());
+        conversion.addEmbedding(weights, share, embeddings[order.getPosition(feature)], event);
     }
 
     public ModelShape getShape() {
@@ -104,51 +112,8 @@ public final class InputBlock {
         return embeddings[position];
     }
 
-    float[] getBiases(int objective, int position) {
-        return biases[objective][position];
-    }
-
-    private void computeWeightOffsets(RowBatch rows, RowIndexes rowIndexes, int start, int idCount) {
-        if (idCount > weightOffsets.length) {
-            weightOffsets = new int[2 * idCount];
-        }
-        int[] indexes = rowIndexes.getIndexes();
-        int rowLength = rows.getRowLength();
-        for (int index = 0; index < idCount; index++) {
-            weightOffsets[index] = indexes[start + index] * rowLength;
-        }
-    }
-
-    private void interpolateRows(int event, int position, short[] weights, int from, int to) {
-        Matrix target = embeddings[position];
-        for (int column = 0; column < shape.dimension() + biases.length; column++) {
-            float sum = 0;
-            for (int index = from; index != to; index++) {
-                sum = Math.fma(weights[weightOffsets[index] + column], shares[index] * RowBatch.WEIGHT_UNIT, sum);
-            }
-            if (column < shape.dimension()) {
-                target.values()[target.getOffset(event, column)] = sum;
-            } else {
-                biases[column - shape.dimension()][position][event] = sum;
-            }
-        }
-    }
-
-    private void poolRows(int event, int position, short[] weights, int from, int to) {
-        float factor = RowBatch.WEIGHT_UNIT / Math.max(1, to - from);
-        Matrix target = embeddings[position];
-        MatrixMath.sumRows(
-                weights,
-                weightOffsets,
-                from,
-                to,
-                factor,
-                target.values(),
-                target.getRowOffset(event),
-                shape.dimension());
-        for (int objective = 0; objective < biases.length; objective++) {
-            biases[objective][position][event] =
-                    MatrixMath.sumColumn(weights, weightOffsets, from, to, shape.dimension() + objective) * factor;
-        }
+    /** Returns a block with a column per objective. */
+    Matrix getBiases(int position) {
+        return biases[position];
     }
 }

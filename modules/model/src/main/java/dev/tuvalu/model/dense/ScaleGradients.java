@@ -4,7 +4,7 @@ import static dev.tuvalu.model.dense.InputBlock.BLOCK_SIZE;
 
 import dev.tuvalu.model.ModelShape;
 import dev.tuvalu.model.math.Matrix;
-import dev.tuvalu.model.math.MatrixMath;
+import dev.tuvalu.model.math.PairMath;
 import dev.tuvalu.model.math.VectorMath;
 import java.util.Arrays;
 
@@ -18,13 +18,16 @@ final class ScaleGradients {
     /** A single event cannot show that the scales are independent. */
     private static final int MIN_OVERLAP_SAMPLE_EVENTS = 2;
 
+    private final ForwardPass forward;
     private final InputBlock block;
     private final ModelShape shape;
     private final DenseGradient gradient;
     private final float[] ones = new float[BLOCK_SIZE];
 
-    /** For the parameter in turn, the derivative of each event's logit. */
-    private final float[] derivatives = new float[BLOCK_SIZE];
+    /** For the scales in turn, the derivative of each event's logit. It is row-major, with a row per scale. */
+    private final Matrix derivatives;
+
+    private final float[] weightedDerivatives = new float[BLOCK_SIZE];
 
     /** The change of each event's logit under the Newton steps of the scales so far. */
     private final float[] logitChanges = new float[BLOCK_SIZE];
@@ -32,23 +35,22 @@ final class ScaleGradients {
     /** By the scale's index within its objective. */
     private final float[] curvatures;
 
-    private final Matrix scaledEmbeddings;
-    private final Matrix dimensionDerivatives;
-
     /** The sum of the curvatures along each of those steps alone. */
     private float separateCurvature;
 
     /** The number of those steps. */
     private int activeScaleCount;
 
-    ScaleGradients(InputBlock block, DenseGradient gradient) {
-        this.block = block;
+    ScaleGradients(ForwardPass forward, DenseGradient gradient) {
+        this.forward = forward;
+        this.block = forward.getBlock();
         this.shape = block.getShape();
         this.gradient = gradient;
         Arrays.fill(ones, 1);
+        int padded = shape.getPaddedDimension();
+        int rowCount = Math.max(shape.featureCount() + PairMath.TILE_POSITIONS, padded);
+        derivatives = Matrix.wrapRows(new float[rowCount * BLOCK_SIZE], 0, BLOCK_SIZE);
         curvatures = new float[shape.getScaleCount()];
-        scaledEmbeddings = Matrix.allocate(BLOCK_SIZE, shape.getPaddedDimension());
-        dimensionDerivatives = Matrix.allocate(BLOCK_SIZE, shape.getPaddedDimension());
     }
 
     void addGlobalBiasGradient(DenseNetwork network, int objective, LossDerivatives loss, int count) {
@@ -57,75 +59,61 @@ final class ScaleGradients {
         gradient.addGlobalBiasCurvature(objective, loss.sumCurvatures(ones, count), network.getGlobalBias(objective));
     }
 
-    void addGradients(DenseNetwork network, int objective, LossDerivatives loss, int count) {
+    void addGradients(DenseNetwork network, Matrix transposedInputs, int objective, LossDerivatives loss, int count) {
         Arrays.fill(logitChanges, 0);
         separateCurvature = 0;
         activeScaleCount = 0;
+        int firstParameter = shape.getBiasScaleOffset(objective);
         for (int position = 0; position < shape.featureCount(); position++) {
-            int parameter = shape.getBiasScaleOffset(objective) + position;
-            addScaleGradient(parameter, block.getBiases(objective, position), loss, count);
-            addPairGradients(network, objective, position, loss, count);
+            Matrix biases = block.getBiases(position);
+            for (int event = 0; event < count; event++) {
+                derivatives.values()[position * BLOCK_SIZE + event] = biases.getValue(event, objective);
+            }
+        }
+        int scale = addScaleGradients(firstParameter, 0, shape.featureCount(), loss, count);
+        for (int position = 1; position < shape.featureCount(); position++) {
+            forward.getPackedNetwork()
+                    .pairMath
+                    .computeDotProducts(
+                            transposedInputs, position, network.getDimensionScales(objective), derivatives, count);
+            scale = addScaleGradients(firstParameter, scale, position, loss, count);
         }
         if (shape.hasDimensionScales()) {
-            addDimensionGradients(network, objective, loss, count);
+            forward.getProducts(objective).transposeTo(derivatives, count, shape.dimension());
+            addScaleGradients(firstParameter, scale, shape.dimension(), loss, count);
         }
+        addCurvatures(shape.getScalarGroup(firstParameter), loss, count);
+    }
+
+    /** Adds the first {@code scaleCount} rows of {@code derivatives}, and returns the index of the next scale. */
+    private int addScaleGradients(int firstParameter, int firstScale, int scaleCount, LossDerivatives loss, int count) {
+        float[] values = derivatives.values();
+        for (int row = 0; row < scaleCount; row++) {
+            int offset = row * BLOCK_SIZE;
+            for (int event = 0; event < count; event++) {
+                weightedDerivatives[event] = loss.exactCurvatures[event] * values[offset + event];
+            }
+            float derivative = VectorMath.computeDotProduct(loss.errors, 0, values, offset, count);
+            float curvature = VectorMath.computeDotProduct(weightedDerivatives, 0, values, offset, count);
+            gradient.getValues()[firstParameter + firstScale + row] += derivative;
+            curvatures[firstScale + row] = curvature;
+            if (curvature >= Float.MIN_NORMAL) {
+                float step = derivative / curvature;
+                VectorMath.addScaled(step, values, offset, logitChanges, 0, count);
+                separateCurvature += step * derivative;
+                activeScaleCount++;
+            }
+        }
+        return firstScale + scaleCount;
+    }
+
+    private void addCurvatures(int firstGroup, LossDerivatives loss, int count) {
         // The steps were fitted to these same events, so even independent scales add about 1 / count each to the ratio.
         float sampleOverlap = (float) activeScaleCount / Math.max(count, MIN_OVERLAP_SAMPLE_EVENTS);
         float ratio = loss.sumExactCurvatures(logitChanges, count) / separateCurvature - sampleOverlap;
         float overlap = ratio > 1 ? Math.min(ratio, curvatures.length) : 1;
-        int firstGroup = shape.getScalarGroup(shape.getBiasScaleOffset(objective));
         for (int scale = 0; scale < curvatures.length; scale++) {
             gradient.addCurvatures(firstGroup + scale, curvatures[scale], overlap * curvatures[scale]);
-        }
-    }
-
-    private void addPairGradients(DenseNetwork network, int objective, int position, LossDerivatives loss, int count) {
-        int padded = shape.getPaddedDimension();
-        Matrix embeddings = block.getEmbeddings(position);
-        if (shape.hasDimensionScales()) {
-            Arrays.fill(scaledEmbeddings.values(), 0, count * padded, 0);
-            MatrixMath.addElementProducts(
-                    1, embeddings, network.getDimensionScales(objective), scaledEmbeddings, count, padded);
-            embeddings = scaledEmbeddings;
-        }
-        for (int earlier = 0; earlier < position; earlier++) {
-            MatrixMath.computeDotProducts(embeddings, block.getEmbeddings(earlier), derivatives, count, padded);
-            addScaleGradient(shape.getPairScaleOffset(objective, position) + earlier, derivatives, loss, count);
-        }
-    }
-
-    private void addDimensionGradients(DenseNetwork network, int objective, LossDerivatives loss, int count) {
-        int padded = shape.getPaddedDimension();
-        Arrays.fill(dimensionDerivatives.values(), 0, count * padded, 0);
-        for (int position = 0; position < shape.featureCount(); position++) {
-            for (int earlier = 0; earlier < position; earlier++) {
-                MatrixMath.addElementProducts(
-                        network.getPairScale(objective, earlier, position),
-                        block.getEmbeddings(position),
-                        block.getEmbeddings(earlier),
-                        dimensionDerivatives,
-                        count,
-                        padded);
-            }
-        }
-        for (int column = 0; column < shape.dimension(); column++) {
-            for (int event = 0; event < count; event++) {
-                derivatives[event] = dimensionDerivatives.values()[event * padded + column];
-            }
-            addScaleGradient(shape.getDimensionScaleOffset(objective) + column, derivatives, loss, count);
-        }
-    }
-
-    private void addScaleGradient(int parameter, float[] logitDerivatives, LossDerivatives loss, int count) {
-        float derivative = VectorMath.computeDotProduct(loss.errors, 0, logitDerivatives, 0, count);
-        float curvature = loss.sumExactCurvatures(logitDerivatives, count);
-        gradient.getValues()[parameter] += derivative;
-        curvatures[(parameter - shape.getBiasScaleOffset(0)) % curvatures.length] = curvature;
-        if (curvature >= Float.MIN_NORMAL) {
-            float step = derivative / curvature;
-            VectorMath.addScaled(step, logitDerivatives, 0, logitChanges, 0, count);
-            separateCurvature += step * derivative;
-            activeScaleCount++;
         }
     }
 }

@@ -77,7 +77,7 @@ public final class TrainingBatch {
         backward = new BackwardPass(forward, denseGradient);
         rowGradients = new RowGradients(schema);
         rows = new RowBatch(schema);
-        initialRow = new short[rows.getRowLength()];
+        initialRow = new short[rows.getRowLength() + RowBatch.PADDING_WEIGHTS];
         batchKeys = new BatchKeys(schema);
         keys = batchKeys.getKeys();
         rowIndexes = batchKeys.getRowIndexes();

@@ -1,7 +1,6 @@
 package dev.tuvalu.model.math;
 
 import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorShuffle;
@@ -50,20 +49,6 @@ public final class VectorMath {
         }
     }
 
-    /** Computes {@code target += factor * source} for the first {@code length} elements of {@code source}. */
-    public static void addScaled(float factor, short[] source, float[] target, int targetOffset, int length) {
-        FloatVector factors = FloatVector.broadcast(FLOATS, factor);
-        int index = 0;
-        for (; index != (length & -LANES); index += LANES) {
-            ((FloatVector) ShortVector.fromArray(SHORTS, source, index).convertShape(VectorOperators.S2F, FLOATS, 0))
-                    .fma(factors, FloatVector.fromArray(FLOATS, target, targetOffset + index))
-                    .intoArray(target, targetOffset + index);
-        }
-        for (; index < length; index++) {
-            target[targetOffset + index] = Math.fma(source[index], factor, target[targetOffset + index]);
-        }
-    }
-
     /** Computes {@code target = factor * source}, limited to {@code [-limit, limit]}, with 0 in place of NaN. */
     public static void scaleAndClip(
             float factor, float limit, float[] source, int sourceOffset, float[] target, int targetOffset, int length) {
@@ -86,7 +71,7 @@ public final class VectorMath {
         float sum = 0;
         int index = 0;
         for (; index != (length & -MAX_LANES); index += MAX_LANES) {
-            sum += sumProducts(left, leftOffset + index, right, rightOffset + index, MAX_LANES);
+            sum += sumChunkProducts(left, leftOffset + index, right, rightOffset + index);
         }
         for (; index < length; index++) {
             sum += left[leftOffset + index] * right[rightOffset + index];
@@ -95,26 +80,27 @@ public final class VectorMath {
     }
 
     /**
-     * Adds {@code length} products in a binary tree of neighbors; the length is a power of two from {@link #LANES} on.
-     * The order of {@code reduceLanes} differs between processors and JIT tiers.
+     * Adds {@link #MAX_LANES} products by repeatedly adding the upper half to the lower one. The order of {@code reduceLanes} differs between
+     * processors and JIT tiers.
      */
-    static float sumProducts(float[] left, int leftOffset, float[] right, int rightOffset, int length) {
-        if (length > LANES) {
-            int half = length / 2;
-            return sumProducts(left, leftOffset, right, rightOffset, half)
-                    + sumProducts(left, leftOffset + half, right, rightOffset + half, half);
-        }
+    private static float sumChunkProducts(float[] left, int leftOffset, float[] right, int rightOffset) {
         FloatVector sums =
                 FloatVector.fromArray(FLOATS, left, leftOffset).mul(FloatVector.fromArray(FLOATS, right, rightOffset));
-        sums = sums.add(sums.rearrange(SWAP_SINGLES));
-        sums = sums.add(sums.rearrange(SWAP_PAIRS));
+        sums = sums.add(
+                LANES > 8
+                        ? sums.rearrange(SWAP_EIGHTS)
+                        : FloatVector.fromArray(FLOATS, left, leftOffset + 8)
+                                .mul(FloatVector.fromArray(FLOATS, right, rightOffset + 8)));
         if (LANES > 4) {
             sums = sums.add(sums.rearrange(SWAP_FOURS));
+        } else {
+            sums = sums.add(FloatVector.fromArray(FLOATS, left, leftOffset + 4)
+                    .mul(FloatVector.fromArray(FLOATS, right, rightOffset + 4))
+                    .add(FloatVector.fromArray(FLOATS, left, leftOffset + 12)
+                            .mul(FloatVector.fromArray(FLOATS, right, rightOffset + 12))));
         }
-        if (LANES > 8) {
-            sums = sums.add(sums.rearrange(SWAP_EIGHTS));
-        }
-        return sums.lane(0);
+        sums = sums.add(sums.rearrange(SWAP_PAIRS));
+        return sums.add(sums.rearrange(SWAP_SINGLES)).lane(0);
     }
 
     public static float clipValue(float value, float limit) {

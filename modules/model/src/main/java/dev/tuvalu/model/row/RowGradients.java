@@ -6,6 +6,7 @@ import static dev.tuvalu.model.row.Int4Gradients.BLOCK_LENGTH;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.math.Bfloat16;
+import dev.tuvalu.model.math.Matrix;
 import dev.tuvalu.model.math.VectorMath;
 import java.util.Arrays;
 
@@ -42,6 +43,10 @@ public final class RowGradients {
     private float[] values = new float[0];
     private int[] eventCounts = new int[0];
     private int rowCount;
+
+    /** Receives the prefetching loads, which the compiler would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
 
     public RowGradients(Schema schema) {
         dimension = schema.dimension();
@@ -127,40 +132,56 @@ public final class RowGradients {
         return curvature > 0 ? (bias - weightedBias / curvature) * RowBatch.WEIGHT_UNIT : 0;
     }
 
+    /** Loads the rows whose indexes start at {@code offset} into the cache, so that their misses overlap. */
+    public void prefetchRows(int[] rows, int offset, int count) {
+        int sink = 0;
+        for (int index = offset; index < offset + count; index++) {
+            int rowOffset = getRowOffset(rows[index]);
+            sink += Float.floatToRawIntBits(
+                    values[rowOffset] + values[rowOffset + dimension] + values[rowOffset + summaryOffset + WEIGHT_SUM]);
+        }
+        prefetchSink = sink;
+    }
+
     /**
-     * Adds one event's part for the embedding. The last five arguments describe the pooled embedding.
+     * Adds one event's part for the embedding. The last four arguments describe the pooled embedding.
      *
-     * @param gradient holds the derivative of the weighted loss at {@code gradientOffset}
-     * @param squaredGradient the squared length of that derivative, or an estimate
+     * @param gradients has the derivative of the weighted loss in row {@code event}
      * @param curvature the second derivative of the weighted loss, summed over all directions
      * @param dampingFactor multiplies the curvature that limits the step
      */
     public void addEmbeddingGradient(
-            int row,
-            float share,
-            float weight,
-            float[] gradient,
-            int gradientOffset,
-            float squaredGradient,
-            float curvature,
-            float dampingFactor) {
+            int row, float share, float weight, Matrix gradients, int event, float curvature, float dampingFactor) {
         int offset = getRowOffset(row);
         int summary = offset + summaryOffset;
-        float alignment = values[summary + WEIGHT_SUM] == 0
-                ? 1
-                : computeAlignment(offset, gradient, gradientOffset, squaredGradient);
-        VectorMath.addScaled(share, gradient, gradientOffset, values, offset, dimension);
+        float alignment = values[summary + WEIGHT_SUM] == 0 ? 1 : computeAlignment(offset, gradients, event);
+        for (int column = 0; column < dimension; column += VectorMath.MAX_LANES) {
+            int length = Math.min(VectorMath.MAX_LANES, dimension - column);
+            VectorMath.addScaled(
+                    share, gradients.values(), gradients.getOffset(event, column), values, offset + column, length);
+        }
         values[summary + EMBEDDING_CURVATURE] += share * share * curvature;
         values[summary + DIRECTIONAL_CURVATURE] += share * dampingFactor * alignment * curvature;
         values[summary + WEIGHT_SUM] += share * weight;
     }
 
-    /** Adds one event's part for one bias, given the derivatives of the weighted loss by the pooled bias. */
-    public void addBiasGradient(int row, int objective, float share, float gradient, float curvature) {
-        int offset = getRowOffset(row);
-        values[offset + dimension + objective] += share * gradient;
-        values[offset + dimension + objectiveCount + objective] += share * curvature;
-        values[offset + summaryOffset + TOTAL_BIAS_CURVATURE] += share * share * curvature;
+    /**
+     * Adds one event's part for the biases.
+     *
+     * @param scales by objective, the derivative of the logit by the pooled bias
+     * @param derivatives from {@code derivativeOffset} on, the first and the second derivative of the weighted loss by each logit
+     */
+    public void addBiasGradients(int row, float share, float[] scales, float[] derivatives, int derivativeOffset) {
+        int offset = getRowOffset(row) + dimension;
+        float curvatureSum = 0;
+        for (int objective = 0; objective != objectiveCount; objective++) {
+            float factor = share * scales[objective];
+            float curvature = factor * scales[objective] * derivatives[derivativeOffset + 2 * objective + 1];
+            values[offset + objective] += factor * derivatives[derivativeOffset + 2 * objective];
+            values[offset + objectiveCount + objective] += curvature;
+            curvatureSum += curvature;
+        }
+        values[getRowOffset(row) + summaryOffset + TOTAL_BIAS_CURVATURE] += share * curvatureSum;
     }
 
     /** Returns the backing array, in which a row's gradient starts at {@link #getRowOffset}, in the row's layout. */
@@ -202,9 +223,18 @@ public final class RowGradients {
     }
 
     /** Returns the squared cosine between an event's gradient and the row's gradient so far, or 1 if either is zero. */
-    private float computeAlignment(int offset, float[] gradient, int gradientOffset, float squaredGradient) {
-        float product = VectorMath.computeDotProduct(values, offset, gradient, gradientOffset, dimension);
-        float squaredSum = VectorMath.computeDotProduct(values, offset, values, offset, dimension);
+    private float computeAlignment(int offset, Matrix gradients, int event) {
+        float[] source = gradients.values();
+        float product = 0;
+        float squaredSum = 0;
+        float squaredGradient = 0;
+        for (int column = 0; column < dimension; column += VectorMath.MAX_LANES) {
+            int length = Math.min(VectorMath.MAX_LANES, dimension - column);
+            int sourceOffset = gradients.getOffset(event, column);
+            product += VectorMath.computeDotProduct(values, offset + column, source, sourceOffset, length);
+            squaredSum += VectorMath.computeDotProduct(values, offset + column, values, offset + column, length);
+            squaredGradient += VectorMath.computeDotProduct(source, sourceOffset, source, sourceOffset, length);
+        }
         float alignment = product * product / (squaredSum * squaredGradient);
         return alignment < 1 ? alignment : 1;
     }

@@ -81,6 +81,10 @@ public final class RowIndexes {
                     getStart(feature, first + count) - start);
             return;
         }
+        if (hasOneIdPerEvent(feature)) {
+            Arrays.fill(shares, 0, count, 1);
+            return;
+        }
         for (int event = first; event < first + count; event++) {
             int from = getStart(feature, event) - start;
             int to = getStart(feature, event + 1) - start;
