@@ -4,21 +4,22 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The received part of a request's body, copied to the heap, because a retained slice would pin the whole read buffer. A body that its
  * I/O thread will decode is collected in one of that thread's buffers, which is contiguous and usually cached. Any other, or one that
- * finds no idle buffer, is a list of chunks. Confined to the I/O thread.
+ * finds no idle buffer, is a list of chunks. Used by one thread at a time, and
+ * only the I/O thread appends.
  */
 public final class RequestBody {
-    /** The reusable buffers of one I/O thread. Their number is fixed, so they are outside every budget. */
+    /** The reusable buffers of one I/O thread, to which any thread may return one. Their number is fixed, so they are outside every budget. */
     public static final class Buffers {
         static final int MAX_COUNT = 4;
 
-        private final Deque<byte[]> idleBuffers = new ArrayDeque<>();
+        private final Deque<byte[]> idleBuffers = new ConcurrentLinkedDeque<>();
         private int count;
 
         private byte @Nullable [] acquireBuffer() {
@@ -56,7 +57,7 @@ public final class RequestBody {
         }
     }
 
-    /** After {@link #clear}, the result is valid only until this thread appends to another body. */
+    /** The result is valid until {@link #clear}. */
     public ByteString getBytes() {
         return bytes;
     }

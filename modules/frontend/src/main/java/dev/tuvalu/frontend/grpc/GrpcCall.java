@@ -2,6 +2,7 @@ package dev.tuvalu.frontend.grpc;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Message;
@@ -93,7 +94,17 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
             message = UnsafeByteOperations.unsafeWrap(message.toByteArray());
         }
         reserveBytes(ParsedSize.estimateBytes(message, method.requestType(), method.maxMessageBytes()));
-        return method.parser().parseFrom(message);
+        CodedInputStream input = message.newCodedInput();
+        input.enableAliasing(refersToBody());
+        Q request = method.parser().parseFrom(input);
+        input.checkLastTagWas(0);
+        return request;
+    }
+
+    /** The packed_ids of a batch are not copied. A single request may wait for a token, and would keep a buffer for that long. */
+    @Override
+    public boolean refersToBody() {
+        return method.isScoreBatch();
     }
 
     @Override

@@ -69,7 +69,12 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
 
     public abstract boolean isCompressed(ByteString completeBody);
 
-    /** The result must not refer to {@code completeBody}, whose memory is reused. */
+    /** Returns whether a decoded request may refer to its body. The body's memory is reused after the service's response, or else after decoding. */
+    public boolean refersToBody() {
+        return false;
+    }
+
+    /** See {@link #refersToBody}. */
     public abstract Q decodeRequest(ByteString completeBody) throws IOException;
 
     public abstract boolean isJson();
@@ -126,6 +131,7 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     public final void closeCall() {
         if (state == State.RECEIVING) {
             endUpload(State.REFUSED);
+            body.clear();
         }
         reservation.markAbandoned();
         releaseHolder();
@@ -135,6 +141,7 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     public final void refuseUpload(TuvaluException error) {
         if (state == State.RECEIVING) {
             endUpload(State.REFUSED);
+            body.clear();
             failCall(error);
         }
     }
@@ -173,7 +180,6 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
 
     private void endUpload(State nextState) {
         state = nextState;
-        body.clear();
         if (uploadBytes > 0) {
             admission.uploads.releaseUpload(this);
         }
@@ -186,7 +192,7 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
         }
         reservation.addBytes(Math.max(Reservation.MIN_BYTES, body.getBytes().size()));
         boolean isInline = body.getBytes().size() <= maxInlineBytes && !isCompressed(body.getBytes());
-        // No other call can reuse the body's buffer before this thread has decoded it.
+
         ByteString completeBody = isInline ? body.getBytes() : body.detachBytes();
         endUpload(State.RUNNING);
         holderCount.incrementAndGet();
@@ -200,11 +206,15 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     private void executeRequest(ByteString completeBody) {
         try {
             Q request = decodeRequest(completeBody);
+            if (!refersToBody()) {
+                body.clear();
+            }
             if (connection.isStale()) {
                 throw new TuvaluException(
                         ErrorCode.UNAVAILABLE, "The node was paused after it had read the request; send it again");
             }
             var _ = operation.executeRequest(request, reservation, isJson()).whenComplete((response, error) -> {
+                body.clear();
                 if (error != null) {
                     failRequest(error);
                 } else if (response.getSerializedSize() > maxInlineBytes) {
@@ -234,6 +244,7 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
 
     /** A delayed refusal must not hold the budget that it reports as exhausted. */
     private void failRequest(Throwable failure) {
+        body.clear();
         reservation.releaseBytes();
         failCall(failure);
     }

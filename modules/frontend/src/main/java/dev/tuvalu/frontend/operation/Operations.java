@@ -51,6 +51,7 @@ import dev.tuvalu.api.v1.TopologyRequest;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.api.v1.UpgradeStatus;
 import dev.tuvalu.api.v1.UpgradeStatusRequest;
+import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.security.TokenScope;
 import dev.tuvalu.core.service.AdminService;
@@ -180,11 +181,12 @@ public final class Operations {
                 },
                 (request, reservation) ->
                         waits.scoreCandidates(requireNonNull(services.scoring()), request, reservation));
+        int maxIdCount = RequestLimits.fromSchema(memory.schema()).maxIds();
         scoreBatch = createDataOperation(
                 "score_batch",
                 TokenScope.READ,
                 (request, _) -> {
-                    ScoreBatchHandler.validateBatch(memory.schema(), request);
+                    ScoreBatchHandler.validateBatch(request, maxIdCount);
                     return 0;
                 },
                 new ScoreBatchHandler(score)::scoreBatch);

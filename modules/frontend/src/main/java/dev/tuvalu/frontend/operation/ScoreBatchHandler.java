@@ -11,8 +11,6 @@ import dev.tuvalu.api.v1.ScoreBatchRequest;
 import dev.tuvalu.api.v1.ScoreBatchResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
-import dev.tuvalu.core.data.RequestLimits;
-import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.frontend.admission.RequestMemory;
 import dev.tuvalu.frontend.admission.Reservation;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +23,7 @@ final class ScoreBatchHandler {
         this.score = score;
     }
 
-    static void validateBatch(Schema schema, ScoreBatchRequest batch) {
+    static void validateBatch(ScoreBatchRequest batch, int maxIdCount) {
         if (batch.getRequestsCount() > Limits.MAX_BATCHED_REQUESTS) {
             throw new TuvaluException(
                     ErrorCode.TOO_LARGE,
@@ -41,7 +39,7 @@ final class ScoreBatchHandler {
                         "requests[%d].min_token: a batched request cannot wait; send it with Score".formatted(index));
             }
         }
-        int maxIdCount = RequestLimits.fromSchema(schema).maxIds();
+
         if (idCount > maxIdCount) {
             throw ErrorMessages.createTooLarge(
                     "requests", "have %d IDs together; expected at most %d".formatted(idCount, maxIdCount));

@@ -149,6 +149,29 @@ class GrpcApiTest {
     }
 
     @Test
+    void keepsThePackedIdsOfPendingBatchesWhileLaterOnesArrive() {
+        fixture.node.precondition = new CompletableFuture<>();
+        var requests = new ArrayList<ScoreRequest>();
+        var responses = new ArrayList<CompletableFuture<ScoreBatchResponse>>();
+        for (long user = 0; user < 10; user++) {
+            Column users = IdColumns.createPackedColumn("user", new long[] {user});
+            ScoreRequest.Builder request =
+                    SCORE_REQUEST.toBuilder().clearColumns().addColumns(users);
+            SCORE_REQUEST.getColumnsList().stream()
+                    .filter(column -> !column.getFeature().equals("user"))
+                    .forEach(request::addColumns);
+            requests.add(request.build());
+            responses.add(fixture.grpc.scoreBatch(
+                    ScoreBatchRequest.newBuilder().addRequests(request).build()));
+        }
+
+        await().atMost(TIMEOUT).until(() -> fixture.node.requests.size() == requests.size());
+        assertThat(fixture.node.requests).containsExactlyInAnyOrderElementsOf(requests);
+        fixture.node.precondition.complete(null);
+        assertThat(responses).allSatisfy(response -> assertThat(response).succeedsWithin(TIMEOUT));
+    }
+
+    @Test
     void preservesAnErrorMessageWithAnyCharacters() {
         fixture.node.precondition =
                 CompletableFuture.failedFuture(new TuvaluException(ErrorCode.STALE, "%41 + \"å\"\n\ud83d~"));

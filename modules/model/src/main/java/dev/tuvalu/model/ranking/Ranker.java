@@ -28,11 +28,13 @@ public final class Ranker {
     private final Scorer scorer;
     private final Supplier<Explainer> explainer;
     private final TopSelector selector = new TopSelector();
+    private final PackedFloats floats = new PackedFloats();
 
     // By candidate.
     private int[] depths = new int[0];
     private float[] predictions = new float[0];
     private float[] demotedScores = new float[0];
+    private float[] objectiveValues = new float[0];
     /** The candidate of each result. */
     private int[] indexes = new int[0];
 
@@ -55,8 +57,10 @@ public final class Ranker {
         double sumRange = combineObjectives(request, probabilities, candidateCount);
         int maxDepth = reaction.isActive(rows) ? reaction.demotions().length : 0;
         float[] scores = maxDepth == 0 ? predictions : demotedScores;
+        if (maxDepth > 0) {
+            reaction.computeDepths(candidateCount, depths);
+        }
         for (int candidate = 0; maxDepth > 0 && candidate < candidateCount; candidate++) {
-            depths[candidate] = reaction.computeDepth(candidate);
             scores[candidate] = request.getObjectiveWeightsCount() > 0
                     ? (float) (predictions[candidate] - depths[candidate] * 2 * sumRange)
                     : SkipReaction.demoteProbability(probabilities[0][candidate], depths[candidate], maxDepth)
@@ -64,11 +68,9 @@ public final class Ranker {
         }
         var response = ScoreResponse.newBuilder();
         int resultCount = selectResults(request, scores, candidateCount, response);
-        for (int rank = 0; rank < resultCount; rank++) {
-            response.addScores(scores[indexes[rank]]);
-        }
-        for (int rank = 0; request.getIncludePredictions() && rank < resultCount; rank++) {
-            response.addPredictions(predictions[indexes[rank]]);
+        floats.addValues(response, ScoreResponse.SCORES_FIELD_NUMBER, scores, indexes, resultCount);
+        if (request.getIncludePredictions()) {
+            floats.addValues(response, ScoreResponse.PREDICTIONS_FIELD_NUMBER, predictions, indexes, resultCount);
         }
         for (int objective = 0; objective < schema.objectives().size(); objective++) {
             response.addObjectiveScores(buildObjective(objective, probabilities[objective], resultCount, maxDepth));
@@ -93,6 +95,7 @@ public final class Ranker {
             depths = new int[count];
             predictions = new float[count];
             demotedScores = new float[count];
+            objectiveValues = new float[count];
             indexes = new int[count];
         }
     }
@@ -141,10 +144,11 @@ public final class Ranker {
                 ObjectiveScores.newBuilder().setObjective(schema.objectives().get(objective));
         for (int rank = 0; rank < resultCount; rank++) {
             int candidate = indexes[rank];
-            message.addScores(SkipReaction.demoteProbability(
+            objectiveValues[candidate] = SkipReaction.demoteProbability(
                             probabilities[candidate], maxDepth == 0 ? 0 : depths[candidate], maxDepth)
-                    * maxValues[objective]);
+                    * maxValues[objective];
         }
+        floats.addValues(message, ObjectiveScores.SCORES_FIELD_NUMBER, objectiveValues, indexes, resultCount);
         return message.build();
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.model.row.RowIndexes;
+import java.util.function.IntUnaryOperator;
 
 /**
  * One user's reaction to her skips: a pure function from a candidate's prediction to its score.
@@ -38,14 +39,28 @@ public record SkipReaction(SkipFeatures features, KeyBatch keys, RowIndexes rowI
 
     /** Requires {@link #isActive}. */
     public int computeDepth(int candidate) {
-        int depth = 0;
-        int end = features.getCategoryStart(rowIndexes, candidate + 1);
-        for (int offset = features.getCategoryStart(rowIndexes, candidate); offset < end; offset++) {
-            int index = Longs.indexOf(
-                    demotions, features.computeTag(keys, user, rowIndexes.getIndexes()[offset]));
-            depth = Math.max(depth, index < 0 ? 0 : demotions.length - index);
+        return findMaxDepth(candidate, this::computeCategoryDepth);
+    }
+
+    /** Writes the {@link #computeDepth} of each candidate. Candidates share few categories, whose keys are consecutive. */
+    public void computeDepths(int candidateCount, int[] depths) {
+        int[] keyIndexes = rowIndexes.getIndexes();
+        int minKeyIndex = keys.getSize();
+        int maxKeyIndex = -1;
+        int end = features.getCategoryStart(rowIndexes, candidateCount);
+        for (int offset = features.getCategoryStart(rowIndexes, 0); offset < end; offset++) {
+            minKeyIndex = Math.min(minKeyIndex, keyIndexes[offset]);
+            maxKeyIndex = Math.max(maxKeyIndex, keyIndexes[offset]);
         }
-        return depth;
+        int firstKeyIndex = minKeyIndex;
+        var categoryDepths = new int[Math.max(0, maxKeyIndex + 1 - firstKeyIndex)];
+        for (int index = 0; index < categoryDepths.length; index++) {
+            categoryDepths[index] = computeCategoryDepth(firstKeyIndex + index);
+        }
+        IntUnaryOperator getCategoryDepth = keyIndex -> categoryDepths[keyIndex - firstKeyIndex];
+        for (int candidate = 0; candidate < candidateCount; candidate++) {
+            depths[candidate] = findMaxDepth(candidate, getCategoryDepth);
+        }
     }
 
     /** Replaces one candidate of {@code predictions}, which are by objective and candidate, with its scores. Requires a user who has a row. */
@@ -67,5 +82,19 @@ public record SkipReaction(SkipFeatures features, KeyBatch keys, RowIndexes rowI
                 : (long) TAIL_SIZE + bits - TAIL_END_BITS;
         long rangeSize = (long) RANGE_SIZE * FULL_RANGE_COUNT / Math.max(FULL_RANGE_COUNT, maxDepth);
         return Float.intBitsToFloat((int) (MIN_PREDICTION_BITS - depth * rangeSize + offset * rangeSize / RANGE_SIZE));
+    }
+
+    private int findMaxDepth(int candidate, IntUnaryOperator getCategoryDepth) {
+        int depth = 0;
+        int end = features.getCategoryStart(rowIndexes, candidate + 1);
+        for (int offset = features.getCategoryStart(rowIndexes, candidate); offset < end; offset++) {
+            depth = Math.max(depth, getCategoryDepth.applyAsInt(rowIndexes.getIndexes()[offset]));
+        }
+        return depth;
+    }
+
+    private int computeCategoryDepth(int keyIndex) {
+        int index = Longs.indexOf(demotions, features.computeTag(keys, user, keyIndex));
+        return index < 0 ? 0 : demotions.length - index;
     }
 }
