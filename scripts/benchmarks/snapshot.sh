@@ -1,48 +1,41 @@
 #!/usr/bin/env bash
-# Times a snapshot and a restore of a local cluster, and the scoring requests during each.
+# Times a snapshot of a local cluster under load, and its restore into a new cluster of the same layout.
 # Requires jq.
 #
-#   scripts/benchmarks/snapshot.sh [ROW_COUNT]
+#   scripts/benchmarks/snapshot.sh [ROW_COUNT [EVENT_RATE]]
 set -euo pipefail
 
 # shellcheck source=SCRIPTDIR/local-cluster.sh
 source "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/local-cluster.sh"
 snapshot_directory=$work_directory/snapshot
+load_seconds=${LOAD_SECONDS:-30}
 
-# Prints the CPU seconds that all nodes have used.
-read_cluster_cpu_seconds() {
-  jq --raw-output '.nodes[] | "/proc/\(.pid)/stat"' "$cluster_directory/cluster.json" | xargs cat |
-    awk -v ticks="$(getconf CLK_TCK)" '{ sum += $14 + $15 } END { printf "%.0f\n", sum / ticks }'
+# Prints each node's role and CPU seconds, negated if $1 is -1.
+read_cpu_seconds() {
+  local role pid
+  jq --raw-output '.nodes[] | "\(.role) \(.pid)"' "$cluster_directory/cluster.json" | while read -r role pid; do
+    awk -v role="$role" -v factor="$1" -v ticks="$(getconf CLK_TCK)" '{ print role, factor * ($14 + $15) / ticks }' "/proc/$pid/stat"
+  done
 }
 
-# Sends 50 requests per second, with 200 candidates each, to one replica until the latest background job ends.
-probe_scoring() {
-  local job=$! request
-  request=$(jq --null-input '{user: 1, candidates: [range(200) | {clip: ., author: ., category: .}]}')
-  while kill -0 "$job" 2>/dev/null; do
-    call_node replica-0 '/v1/score#[1-50]' --json "$request" --rate 50/s --output /dev/null \
-      --write-out '%{time_total}\n'
-  done | jq --slurp --raw-output 'map(. * 10000 | round / 10) | sort |
-    "  scoring ms: p50 \(.[length / 2 | floor]), p99 \(.[length * 0.99 | floor]), max \(last), of \(length)"'
-  wait "$job"
-}
-
+# Runs snapshot or restore, and prints its rate and the CPU seconds of the command and of each role.
 time_command() {
-  local start_seconds TIMEFORMAT="  %1R s, with %1U + %1S CPU s in the command"
-  start_seconds=$(read_cluster_cpu_seconds)
-  (time "$@") &
-  probe_scoring
-  echo "  $(($(read_cluster_cpu_seconds) - start_seconds)) CPU s in the nodes"
+  local TIMEFORMAT="%R %U %S" start_seconds
+  start_seconds=$(read_cpu_seconds -1)
+  { time "$tuvalu" "$1" "$snapshot_directory" --dir "$cluster_directory" >/dev/null 2>&3; } 3>&2 2>"$work_directory/time"
+  awk -v name="$1" -v rows="$(jq .row_count "$snapshot_directory/manifest.json")" \
+    '{ printf "%s: %d rows in %.1f s, %.2fM rows/s; CPU s: command %.0f", name, rows, $1, rows / $1 / 1e6, $2 + $3 }' "$work_directory/time"
+  { echo "$start_seconds" && read_cpu_seconds 1; } | awk '{ sums[$1] += $2 } END { for (role in sums) printf " %s %.0f", role, sums[role]; print "" }'
 }
 
 start_cluster --replicas 2
-run_bench --rows "${1:-20000000}" --event-rate 10000 --score-rate 1000 --seconds 10
-# The first probe compiles the HTTP path, and the second is the baseline.
-time_command sleep 20
-time_command sleep 20
-for _ in 1 2 3; do
-  rm -rf "$snapshot_directory"
-  time_command "$tuvalu" snapshot "$snapshot_directory" --dir "$cluster_directory"
-  time_command "$tuvalu" restore "$snapshot_directory" --dir "$cluster_directory"
-done
-du --bytes "$snapshot_directory"
+run_bench --rows "${1:-50000000}" --event-rate "${2:-200000}" --score-rate 1000 --warmup-seconds 5 --seconds "$load_seconds" &
+wait_for_bench_load
+sleep 6
+time_command snapshot
+wait $!
+
+"$tuvalu" down --dir "$cluster_directory" >/dev/null
+rm -rf "$cluster_directory"
+start_cluster --replicas 2 --config "$snapshot_directory/model.conf"
+time_command restore

@@ -1,5 +1,6 @@
 package dev.tuvalu.table.step;
 
+import java.util.BitSet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSet;
@@ -105,7 +106,7 @@ public final class OperationEncoder {
         KeyBatch keys = RowOperations.decodeKeys(rows.getKeys());
         int[] positions = findPositions(store, keys);
         var replacedPositions = new IntList();
-        int[] rowIndexes = findLastIndexes(rows.getKeys());
+        int[] rowIndexes = findLastIndexes(keys);
         Arrays.stream(rowIndexes)
                 .map(index -> positions[index])
                 .filter(position -> position != RowStore.NO_POSITION)
@@ -128,39 +129,32 @@ public final class OperationEncoder {
         deleteKeys(table, RowOperations.decodeKeys(operation.getDeletedKeys()), keys, edit);
         int deletedCount = tombstoneSelector.getTombstoneCount() + edit.getDroppedCount();
 
-        List<Integer> newIndexes = new ArrayList<>();
-        for (int index : rowIndexes) {
-            StoredRows dormantRow = edit.findRow(keys.getHash(index), keys.getFeature(index));
-            if (dormantRow != null) {
-                edit.replaceRow(dormantRow);
-            } else if (positions[index] == RowStore.NO_POSITION) {
-                newIndexes.add(index);
-            }
+        int[] newIndexes = selectNewRows(keys, positions, rowIndexes, edit);
+        var unwrittenIndexes = new BitSet();
+        if (!findCrowdedRows(table, keys, newIndexes).isEmpty()) {
+            newIndexes = sortByIdleTime(rows, newIndexes);
+            unwrittenIndexes.or(findCrowdedRows(table, keys, newIndexes));
+            newIndexes = Arrays.stream(newIndexes).filter(index -> !unwrittenIndexes.get(index)).toArray();
         }
-        newIndexes.sort(Comparator.comparingLong(rows::getIdleMillis));
-        List<Integer> crowdedIndexes = listCrowdedRows(table, keys, newIndexes);
-        newIndexes.removeAll(Set.copyOf(crowdedIndexes));
+        int crowdedCount = unwrittenIndexes.cardinality();
         boolean allowsEviction = operation.getAllowEviction();
         var limit = new RowLimit(table.getRowCount(), maxRowCount, rowCapacity);
         int replacedCount = replacedPositions.getSize() + edit.getUpdatedCount();
-        int newCount = newIndexes.size();
+        int newCount = newIndexes.length;
         int insertedCount = (int) Math.min(
                 newCount,
                 allowsEviction
                         ? limit.countInsertableRows(replacedCount)
                         : limit.countFreeRows(tombstoneSelector.getTombstoneCount() + edit.getDroppedCount()));
-        // At equal update times, a written row displaces a stored one.
-        long[] newRanks = newIndexes.subList(0, insertedCount).reversed().stream()
-                .mapToLong(
-                        index -> EvictionSelector.computeRank(clockMillis - rows.getIdleMillis(index), Long.MAX_VALUE))
-                .toArray();
+        if (allowsEviction || insertedCount < newCount) {
+            newIndexes = sortByIdleTime(rows, newIndexes);
+        }
         Evictions evictions = allowsEviction
-                ? evictionSelector.selectRows(store, edit, insertedCount, newRanks, limit, random)
+                ? evictionSelector.selectRows(store, edit, insertedCount, rankNewRows(rows, Arrays.copyOf(newIndexes, insertedCount), clockMillis), limit, random)
                 : new Evictions(0, 0);
         int evictedCount = evictions.storedCount() + evictions.newCount();
-        Set<Integer> unwrittenIndexes = ImmutableSet.copyOf(
-                Iterables.concat(crowdedIndexes, newIndexes.subList(insertedCount - evictions.newCount(), newCount)));
-        var tiers = new TierSelector(
+        Arrays.stream(newIndexes, insertedCount - evictions.newCount(), newCount).forEach(unwrittenIndexes::set);
+var tiers = new TierSelector(
                 table,
                 new MemoryShare(memoryCapacity, table.getLayout().segmentCount()),
                 rowCapacity,
@@ -168,7 +162,7 @@ public final class OperationEncoder {
                 edit.getRemovedCount());
         var insertedSegments = new IntList();
         for (int index : rowIndexes) {
-            if (unwrittenIndexes.contains(index)) {
+            if (unwrittenIndexes.get(index)) {
                 continue;
             }
             boolean isResident = positions[index] != RowStore.NO_POSITION;
@@ -186,26 +180,51 @@ public final class OperationEncoder {
         return new Result(
                 finishStep(table, rows, edit, insertedCount, replacedCount, evictedCount, random),
                 deletedCount,
-                newCount - insertedCount + crowdedIndexes.size(),
+                newCount - insertedCount + crowdedCount,
                 /* isLast= */ true,
                 compactor.relocatesExpiredRow(store, clockMillis));
     }
 
+    /** Returns those of {@code rowIndexes} whose keys have no row, and removes the dormant rows of the others. */
+    private static int[] selectNewRows(KeyBatch keys, int[] positions, int[] rowIndexes, DormantEdit edit) {
+        var newIndexes = new int[rowIndexes.length];
+        int newCount = 0;
+        for (int index : rowIndexes) {
+            StoredRows dormantRow = edit.findRow(keys.getHash(index), keys.getFeature(index));
+            if (dormantRow != null) {
+                edit.replaceRow(dormantRow);
+            } else if (positions[index] == RowStore.NO_POSITION) {
+                newIndexes[newCount++] = index;
+            }
+        }
+        return Arrays.copyOf(newIndexes, newCount);
+    }
+
+    /** The order matters only if some rows do not fit. */
+    private static int[] sortByIdleTime(RowValues rows, int[] indexes) {
+        return Arrays.stream(indexes).boxed().sorted(Comparator.comparingLong(rows::getIdleMillis)).mapToInt(Integer::intValue).toArray();
+    }
+
+    /** Returns ascending ranks for rows that are sorted by idle time. At equal update times, a written row displaces a stored one. */
+    private static long[] rankNewRows(RowValues rows, int[] indexes, long clockMillis) {
+        return Ints.asList(indexes).reversed().stream().mapToLong(index -> EvictionSelector.computeRank(clockMillis - rows.getIdleMillis(index), Long.MAX_VALUE)).toArray();
+    }
+
     /** Returns those of {@code newIndexes} whose segment is full. A restore fills one segment after another, so no skew is refused. */
-    private List<Integer> listCrowdedRows(ShardTable table, KeyBatch keys, List<Integer> newIndexes) {
+    private BitSet findCrowdedRows(ShardTable table, KeyBatch keys, int[] newIndexes) {
         var space = new SegmentSpace(
                 table,
-                newIndexes.size(),
+                newIndexes.length,
                 Segment.getMaxRowCount(table.getLayout().segmentCount()),
                 memoryCapacity);
         IntList tombstones = tombstoneSelector.getSortedTombstones();
         for (int index = 0; index < tombstones.getSize(); index++) {
             space.releaseRow(tombstones.getValue(index));
         }
-        List<Integer> crowdedIndexes = new ArrayList<>();
+        var crowdedIndexes = new BitSet();
         for (int index : newIndexes) {
             if (!space.acceptsNewRow(keys.getHash(index), space.tryTakeRow(keys.getHash(index)))) {
-                crowdedIndexes.add(index);
+                crowdedIndexes.set(index);
             }
         }
         return crowdedIndexes;
@@ -240,13 +259,26 @@ public final class OperationEncoder {
     }
 
     /** Returns the index of each distinct key's last occurrence. */
-    private static int[] findLastIndexes(RowKeys keys) {
-        var indexesByKey = LinkedHashMap.<DormantInput.RowKey, Integer>newLinkedHashMap(keys.getIdsCount());
-        for (int index = 0; index < keys.getIdsCount(); index++) {
-            int feature = keys.getFeatures().byteAt(index);
-            indexesByKey.put(new DormantInput.RowKey(KeyBatch.hashKey(feature, keys.getIds(index)), feature), index);
+    private static int[] findLastIndexes(KeyBatch keys) {
+        var lastIndexes = new int[keys.getSize()];
+        int distinctCount = 0;
+        // Open addressing. A slot has one more than its key's index in lastIndexes.
+        var slots = new int[4 * Integer.highestOneBit(keys.getSize() + 1)];
+        for (int index = 0; index < keys.getSize(); index++) {
+            int slot = (int) KeyBatch.hashForIndex(keys.getHash(index)) & (slots.length - 1);
+            while (slots[slot] != 0 && !isSameKey(keys, index, lastIndexes[slots[slot] - 1])) {
+                slot = (slot + 1) & (slots.length - 1);
+            }
+            if (slots[slot] == 0) {
+                slots[slot] = ++distinctCount;
+            }
+            lastIndexes[slots[slot] - 1] = index;
         }
-        return Ints.toArray(indexesByKey.values());
+        return Arrays.copyOf(lastIndexes, distinctCount);
+    }
+
+    private static boolean isSameKey(KeyBatch keys, int index, int otherIndex) {
+        return keys.getId(index) == keys.getId(otherIndex) && keys.getFeature(index) == keys.getFeature(otherIndex);
     }
 
     private EncodedStep finishStep(
