@@ -84,6 +84,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [A restore that is complete or visibly incomplete](complete-restores.md)
 - [Keeping a deleted user deleted](deletion-record.md)
 - [Exporting a shard at one version](export.md)
+- [A snapshot at one cut, without stopping anything](aligned-cuts.md)
 - [The speed of a large restore](restore-speed.md)
 
 ## Speed

@@ -1,5 +1,7 @@
 package dev.tuvalu.simulation;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -141,6 +143,40 @@ class CutTest {
         model.beforeCut = () -> fixture.scenario.simulator.runFor(Duration.ofMillis(1300));
 
         assertEqualsCut(fixture, model, fixture.takeSnapshot(model, false));
+    }
+
+    @Test
+    void snapshotEqualsItsCutIfASegmentsDormantRowsTakeSeveralParts() throws IOException {
+        var fixture = new LifecycleFixture(directory, "cluster.shards=1", "table.segments=1", "model.dimension=256", "model.hidden_units=32", "table.max_memory=600000", "table.max_disk=64MiB");
+        var nextId = new AtomicLong();
+        while (nextId.get() < 1400) {
+            fixture.scenario.trainRange(nextId.get(), nextId.addAndGet(100));
+        }
+        SimulatedModel model = fixture.createModel();
+        var laterPageCount = new AtomicInteger();
+        model.beforeRead = request -> {
+            if (request.getMinHash() != 0) {
+                long firstId = 100L * laterPageCount.getAndIncrement();
+                fixture.scenario.trainRange(firstId, firstId + 100);
+                fixture.deleteUsers(firstId + 500, firstId + 600);
+            }
+        };
+
+        assertEqualsCut(fixture, model, fixture.takeSnapshot(model, false));
+        assertThat(laterPageCount).hasPositiveValue();
+    }
+
+    @Test
+    void cutWaitsForCommitsThatTakeLongerThanItsHold() {
+        var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT);
+        // These delays apply in each direction.
+scenario.simulator.getLedgerStore().getConditions().setDelayRange(Duration.ofMillis(250), Duration.ofMillis(300));
+        scenario.simulator.runFor(Duration.ofSeconds(3));
+        List<CompletableFuture<Cut>> cuts = startCuts(scenario);
+
+        scenario.simulator.runFor(Duration.ofSeconds(10));
+
+        assertThat(cuts).hasSizeGreaterThan(3).noneMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     @Test

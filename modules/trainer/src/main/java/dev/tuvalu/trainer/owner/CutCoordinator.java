@@ -38,14 +38,13 @@ public record CutCoordinator(NodeContext context, Cluster cluster) {
     static final RpcMethod<AlignRequest, AlignResponse> ALIGN_SHARD = new RpcMethod<>(
             "AlignShard", AlignRequest.parser(), AlignResponse.parser(), RpcMethod.TrafficClass.CONTROL);
 
-    /** Includes the commit of the step, during which nothing is held. */
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
-    /** Returns a cut that covers {@code minToken}, or fails with {@code UNAVAILABLE}. Thread-safe. */
+/** Returns a cut that covers {@code minToken}, or fails with {@code UNAVAILABLE}. Thread-safe. */
     public CompletableFuture<Cut> createCut(Token minToken) {
         var futures = new LoopFutures(context.controlLoop());
         return futures.chainStage(
-                callOwners(AlignRequest.newBuilder().setPhase(AlignRequest.Phase.PROBE), CALL_TIMEOUT), probes -> {
+                callOwners(AlignRequest.newBuilder().setPhase(AlignRequest.Phase.PROBE), PROBE_TIMEOUT), probes -> {
                     for (int shard = 0; shard < probes.size(); shard++) {
                         if (!minToken.isCoveredBy(decodeOffsets(probes.get(shard)))) {
                             throw new TuvaluException(
@@ -73,7 +72,7 @@ public record CutCoordinator(NodeContext context, Cluster cluster) {
                                 request.clone()
                                         .setPhase(AlignRequest.Phase.ALIGN)
                                         .addAllTargetPositions(findMaxPositions(held)),
-                                CALL_TIMEOUT)),
+                                CutHold.MAX_ALIGNMENT_TIME)),
                 this::buildCut);
     }
 

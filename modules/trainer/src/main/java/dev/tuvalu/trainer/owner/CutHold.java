@@ -1,5 +1,6 @@
 package dev.tuvalu.trainer.owner;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -26,16 +27,21 @@ import org.jspecify.annotations.Nullable;
  *   <li>Free to held: a hold request. The inbox is limited to its current positions.
  *   <li>Held to aligning: the target arrives, and becomes the limit.
  *   <li>Aligning to free: a step is built at the target. The coordinator gets its response when that step commits.
- *   <li>Held or aligning to free: a release, or {@link #TIMEOUT} without progress, which fails the cut.
+ *   <li>Held or aligning to free: a release, or a timeout, which fails the cut.
  * </ul>
  */
 final class CutHold {
-    /** A cut delays a push by at most twice this time, unless the shard is still catching up with the others. */
+    /** The longest wait for the coordinator or a worker. A cut delays a push by at most twice this time and one step. */
     static final Duration TIMEOUT = Duration.ofMillis(400);
 
-    private final EventLoop scope;
+    /** The longest alignment of a shard that waits for nothing but its own steps, so that the hold delays little. */
+ static final Duration MAX_ALIGNMENT_TIME = Duration.ofSeconds(4);
+
+ private final EventLoop scope;
     private final GradientInbox inbox;
-    private final Runnable onLimitChange;
+    private final BooleanSupplier isBuilderBusy;
+private final Runnable onLimitChange;
+private long alignmentDeadlineNanos;
     private OptionalLong cutId = OptionalLong.empty();
     private EventLoop.Timer timer = () -> {};
     private @Nullable CompletableFuture<AlignResponse> alignment;
@@ -43,7 +49,9 @@ final class CutHold {
     /** The response that waits for the step in flight. */
     private @Nullable CompletableFuture<AlignResponse> uncommittedAlignment;
 
-    CutHold(EventLoop scope, GradientInbox inbox, Runnable onLimitChange) {
+    /** {@code isBuilderBusy} returns whether the next step could take no push even without the hold. */
+CutHold(EventLoop scope, GradientInbox inbox, BooleanSupplier isBuilderBusy, Runnable onLimitChange) {
+this.isBuilderBusy = isBuilderBusy;
         this.scope = scope;
         this.inbox = inbox;
         this.onLimitChange = onLimitChange;
@@ -109,6 +117,7 @@ final class CutHold {
     private CompletableFuture<AlignResponse> beginAlignment(List<Long> targetPositions) {
         var result = new CompletableFuture<AlignResponse>();
         alignment = result;
+alignmentDeadlineNanos = scope.getNanos() + MAX_ALIGNMENT_TIME.toNanos();
         inbox.setLimit(targetPositions.stream().map(LogPosition::decodePosition).toList());
         onLimitChange.run();
         startTimer();
@@ -119,7 +128,8 @@ final class CutHold {
         List<LogPosition> positions = inbox.getDrainedPositions();
         timer.cancel();
         timer = scope.schedule(TIMEOUT, () -> {
-            if (alignment != null && !inbox.getDrainedPositions().equals(positions)) {
+            boolean waitsForOwnSteps = isStepDue() || isBuilderBusy.getAsBoolean() || !inbox.getDrainedPositions().equals(positions);
+ if (alignment != null && waitsForOwnSteps && scope.getNanos() - alignmentDeadlineNanos < 0) {
                 startTimer();
             } else {
                 abandonCut();
@@ -130,7 +140,7 @@ final class CutHold {
     private void abandonCut() {
         if (alignment != null) {
             alignment.completeExceptionally(
-                    createError("it has made no progress for %d ms".formatted(TIMEOUT.toMillis())));
+                    createError("it lacks the pushes of a worker, or its steps are too slow"));
         }
         endHold();
         onLimitChange.run();

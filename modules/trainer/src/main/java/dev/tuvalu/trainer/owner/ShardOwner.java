@@ -128,7 +128,7 @@ final class ShardOwner {
         this.clock = new ShardClock(lastStep.getClockMillis(), inbox.getAddedOffsets(), scope.getNanos());
         this.checkpointer = new Checkpointer(context, copy, writer, scope);
         this.throttle = new FanOutThrottle(copy.getWindowBytes());
-        this.cutHold = new CutHold(scope, inbox, this::resumeDraining);
+        this.cutHold = new CutHold(scope, inbox, this::isBuilderBusy, this::resumeDraining);
         this.restoredRows = new RestoredRows(context, copy, inbox);
         this.heartbeatInterval = context.node().liveConfig().followConfig(Timing::getHeartbeatInterval);
         this.throttledPushes = Counter.builder("tuvalu.owner.throttled.pushes")
@@ -218,7 +218,11 @@ final class ShardOwner {
         drainInbox();
     }
 
-    private void resumeDraining() {
+    private boolean isBuilderBusy() {
+ return preparing || builder.isFull() || inbox.hasDueOperation() || inbox.isThrottled();
+}
+
+private void resumeDraining() {
         drainInbox();
         scheduleStep();
     }
