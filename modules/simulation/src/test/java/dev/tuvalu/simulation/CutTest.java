@@ -1,7 +1,5 @@
 package dev.tuvalu.simulation;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +26,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -147,7 +147,14 @@ class CutTest {
 
     @Test
     void snapshotEqualsItsCutIfASegmentsDormantRowsTakeSeveralParts() throws IOException {
-        var fixture = new LifecycleFixture(directory, "cluster.shards=1", "table.segments=1", "model.dimension=256", "model.hidden_units=32", "table.max_memory=600000", "table.max_disk=64MiB");
+        var fixture = new LifecycleFixture(
+                directory,
+                "cluster.shards=1",
+                "table.segments=1",
+                "model.dimension=256",
+                "model.hidden_units=32",
+                "table.max_memory=600000",
+                "table.max_disk=64MiB");
         var nextId = new AtomicLong();
         while (nextId.get() < 1400) {
             fixture.scenario.trainRange(nextId.get(), nextId.addAndGet(100));
@@ -170,7 +177,10 @@ class CutTest {
     void cutWaitsForCommitsThatTakeLongerThanItsHold() {
         var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT);
         // These delays apply in each direction.
-scenario.simulator.getLedgerStore().getConditions().setDelayRange(Duration.ofMillis(250), Duration.ofMillis(300));
+        scenario.simulator
+                .getLedgerStore()
+                .getConditions()
+                .setDelayRange(Duration.ofMillis(250), Duration.ofMillis(300));
         scenario.simulator.runFor(Duration.ofSeconds(3));
         List<CompletableFuture<Cut>> cuts = startCuts(scenario);
 

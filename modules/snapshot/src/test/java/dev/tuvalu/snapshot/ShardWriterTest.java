@@ -1,17 +1,19 @@
 package dev.tuvalu.snapshot;
 
-import java.io.IOException;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.reflect.Reflection;
+import dev.tuvalu.api.v1.OperationState;
+import dev.tuvalu.api.v1.RestoreRowsRequest;
+import dev.tuvalu.api.v1.RestoreRowsResponse;
+import dev.tuvalu.api.v1.RowOperation;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import dev.tuvalu.api.v1.RestoreRowsRequest;
-import org.junit.jupiter.api.Test;
-import dev.tuvalu.api.v1.RowOperation;
 import java.util.concurrent.CompletableFuture;
-import dev.tuvalu.api.v1.OperationState;
-import dev.tuvalu.api.v1.RestoreRowsResponse;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class ShardWriterTest {
     private static final long RESTORE_ID = 7;
 
@@ -22,14 +24,20 @@ class ShardWriterTest {
 
     @Test
     void repeatsTheSuccessorsOfALostOperationAndThenFillsItsWindowAgain() {
-        var writer = new ShardWriter(Reflection.newProxy(ClusterModel.class, (_, method, arguments) -> {
-            long sequence = ((RestoreRowsRequest) arguments[0]).getOperation().getRestoreSequence();
-            sentSequences.add(sequence);
-            if (method.getName().equals("restoreRows")) {
-                return applyOperation(sequence);
-            }
-            return sequence == 2 ? CompletableFuture.failedFuture(new IOException("lost")) : CompletableFuture.completedFuture(applyOperation(sequence));
-        }), 0, RESTORE_ID);
+        var writer = new ShardWriter(
+                Reflection.newProxy(ClusterModel.class, (_, method, arguments) -> {
+                    long sequence =
+                            ((RestoreRowsRequest) arguments[0]).getOperation().getRestoreSequence();
+                    sentSequences.add(sequence);
+                    if (method.getName().equals("restoreRows")) {
+                        return applyOperation(sequence);
+                    }
+                    return sequence == 2
+                            ? CompletableFuture.failedFuture(new IOException("lost"))
+                            : CompletableFuture.completedFuture(applyOperation(sequence));
+                }),
+                0,
+                RESTORE_ID);
 
         IntStream.range(0, 8).forEach(_ -> writer.sendOperation(RowOperation.getDefaultInstance()));
 
@@ -39,7 +47,10 @@ class ShardWriterTest {
 
     private RestoreRowsResponse applyOperation(long sequence) {
         ownerSequence += sequence == ownerSequence + 1 ? 1 : 0;
-        return RestoreRowsResponse.newBuilder().setVersion(ownerSequence)
-                .setOperationState(OperationState.newBuilder().setRestoreId(RESTORE_ID).setRestoreSequence(ownerSequence)).build();
+        return RestoreRowsResponse.newBuilder()
+                .setVersion(ownerSequence)
+                .setOperationState(
+                        OperationState.newBuilder().setRestoreId(RESTORE_ID).setRestoreSequence(ownerSequence))
+                .build();
     }
 }

@@ -1,16 +1,16 @@
 package dev.tuvalu.simulation.invariant;
 
-import dev.tuvalu.shard.ShardReplay;
-import java.util.List;
 import static com.google.common.base.Verify.verify;
 
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.shard.ShardReplay;
 import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.simulation.history.RowValue;
 import dev.tuvalu.simulation.history.ShardHistory;
+import java.util.List;
 
 /** A part of a snapshot equals the reference copy at its version, which is committed and covers the request's token. */
 record SnapshotReflectsToken(History history) implements Invariant {
@@ -29,9 +29,10 @@ record SnapshotReflectsToken(History history) implements Invariant {
                 "version=%s does not satisfy request=%s",
                 version,
                 request);
-        // One page of a segment's dormant rows is no complete range. CutTest compares the snapshot that has all of them.
- boolean isPage = request.getMinHash() != 0 || !ShardReplay.completesSegment(part);
- for (RowOperation operation : isPage ? List.<RowOperation>of() : history.convertPart(request, part)) {
+        // One page of a segment's dormant rows is no complete range. CutTest compares the snapshot that has all of
+        // them.
+        boolean isPage = request.getMinHash() != 0 || !ShardReplay.completesSegment(part);
+        for (RowOperation operation : isPage ? List.<RowOperation>of() : history.convertPart(request, part)) {
             verify(
                     operation.hasDenseModel()
                             ? history.getEncodedNetwork(version)

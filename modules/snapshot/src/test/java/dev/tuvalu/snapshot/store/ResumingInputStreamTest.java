@@ -1,13 +1,15 @@
 package dev.tuvalu.snapshot.store;
 
-import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 class ResumingInputStreamTest {
     private static final byte[] CONTENT = "0123456789".getBytes(UTF_8);
 
@@ -26,6 +28,10 @@ class ResumingInputStreamTest {
     }
 
     private static ResponseInputStream<GetObjectResponse> openResponse(long offset, int deliveredBytes) {
-        return new ResponseInputStream<>(GetObjectResponse.builder().contentLength(CONTENT.length - offset).build(), new ByteArrayInputStream(CONTENT, (int) offset, deliveredBytes));
+        return new ResponseInputStream<>(
+                GetObjectResponse.builder()
+                        .contentLength(CONTENT.length - offset)
+                        .build(),
+                new ByteArrayInputStream(CONTENT, (int) offset, deliveredBytes));
     }
 }

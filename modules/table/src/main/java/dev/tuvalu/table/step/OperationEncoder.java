@@ -1,12 +1,8 @@
 package dev.tuvalu.table.step;
 
-import java.util.BitSet;
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
-import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowValues;
 import dev.tuvalu.core.data.KeyBatch;
@@ -31,12 +27,9 @@ import dev.tuvalu.table.memory.KeyLookup;
 import dev.tuvalu.table.memory.RowStore;
 import dev.tuvalu.table.memory.Segment;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -134,7 +127,9 @@ public final class OperationEncoder {
         if (!findCrowdedRows(table, keys, newIndexes).isEmpty()) {
             newIndexes = sortByIdleTime(rows, newIndexes);
             unwrittenIndexes.or(findCrowdedRows(table, keys, newIndexes));
-            newIndexes = Arrays.stream(newIndexes).filter(index -> !unwrittenIndexes.get(index)).toArray();
+            newIndexes = Arrays.stream(newIndexes)
+                    .filter(index -> !unwrittenIndexes.get(index))
+                    .toArray();
         }
         int crowdedCount = unwrittenIndexes.cardinality();
         boolean allowsEviction = operation.getAllowEviction();
@@ -150,11 +145,18 @@ public final class OperationEncoder {
             newIndexes = sortByIdleTime(rows, newIndexes);
         }
         Evictions evictions = allowsEviction
-                ? evictionSelector.selectRows(store, edit, insertedCount, rankNewRows(rows, Arrays.copyOf(newIndexes, insertedCount), clockMillis), limit, random)
+                ? evictionSelector.selectRows(
+                        store,
+                        edit,
+                        insertedCount,
+                        rankNewRows(rows, Arrays.copyOf(newIndexes, insertedCount), clockMillis),
+                        limit,
+                        random)
                 : new Evictions(0, 0);
         int evictedCount = evictions.storedCount() + evictions.newCount();
-        Arrays.stream(newIndexes, insertedCount - evictions.newCount(), newCount).forEach(unwrittenIndexes::set);
-var tiers = new TierSelector(
+        Arrays.stream(newIndexes, insertedCount - evictions.newCount(), newCount)
+                .forEach(unwrittenIndexes::set);
+        var tiers = new TierSelector(
                 table,
                 new MemoryShare(memoryCapacity, table.getLayout().segmentCount()),
                 rowCapacity,
@@ -202,12 +204,19 @@ var tiers = new TierSelector(
 
     /** The order matters only if some rows do not fit. */
     private static int[] sortByIdleTime(RowValues rows, int[] indexes) {
-        return Arrays.stream(indexes).boxed().sorted(Comparator.comparingLong(rows::getIdleMillis)).mapToInt(Integer::intValue).toArray();
+        return Arrays.stream(indexes)
+                .boxed()
+                .sorted(Comparator.comparingLong(rows::getIdleMillis))
+                .mapToInt(Integer::intValue)
+                .toArray();
     }
 
     /** Returns ascending ranks for rows that are sorted by idle time. At equal update times, a written row displaces a stored one. */
     private static long[] rankNewRows(RowValues rows, int[] indexes, long clockMillis) {
-        return Ints.asList(indexes).reversed().stream().mapToLong(index -> EvictionSelector.computeRank(clockMillis - rows.getIdleMillis(index), Long.MAX_VALUE)).toArray();
+        return Ints.asList(indexes).reversed().stream()
+                .mapToLong(
+                        index -> EvictionSelector.computeRank(clockMillis - rows.getIdleMillis(index), Long.MAX_VALUE))
+                .toArray();
     }
 
     /** Returns those of {@code newIndexes} whose segment is full. A restore fills one segment after another, so no skew is refused. */

@@ -43,7 +43,8 @@ import java.nio.ByteBuffer;
  * <pre>
  * int8      the kind of the entries; absent in format version 1, which has only kind 0
  * kind 0, per keyed row, then per quantized update:  int32 optimizer state, varint number of events added
- * kind 1, per keyed row:  int32 optimizer state, int64 event count, int64 idle milliseconds; no quantized updates
+ * kind 1, from format version 3:  int8[2], the bytes of each event count and of each idle time; before that both are 8
+ * kind 1, per keyed row:  int32 optimizer state, event count, idle milliseconds; no quantized updates
  * int32     the checksum of the row column
  * </pre>
  */
@@ -52,7 +53,7 @@ public final class StepColumns {
     static final int KEY_BYTES = Byte.BYTES + Long.BYTES;
     static final byte TRAINING_ENTRIES = 0;
     static final byte WHOLE_ENTRIES = 1;
-    static final int WHOLE_ENTRY_BYTES = Integer.BYTES + 2 * Long.BYTES;
+
     static final int RESIDENT_FLAG = 0x80;
 
     private final TableLayout layout;
@@ -71,6 +72,8 @@ public final class StepColumns {
     private int keyedRowsOffset;
     private boolean hasWholeEntries;
     private int entriesOffset;
+    private int eventCountBytes;
+    private int idleTimeBytes;
     private int activationsOffset;
 
     public StepColumns(TableLayout layout) {
@@ -130,13 +133,16 @@ public final class StepColumns {
     }
 
     void copyWholeEntry(int index, RowStore store, long row, long clockMillis) {
-        int offset = entriesOffset + index * WHOLE_ENTRY_BYTES;
-        long idleMillis = optimizerColumn.getLong(offset + Integer.BYTES + Long.BYTES);
+        int offset = entriesOffset + index * (Integer.BYTES + eventCountBytes + idleTimeBytes);
         store.setOptimizerFields(
                 row,
                 optimizerColumn.getInt(offset),
-                optimizerColumn.getLong(offset + Integer.BYTES),
-                clockMillis - idleMillis);
+                readCounter(offset + Integer.BYTES, eventCountBytes),
+                clockMillis - readCounter(offset + Integer.BYTES + eventCountBytes, idleTimeBytes));
+    }
+
+    private long readCounter(int offset, int sizeBytes) {
+        return Bytes.getLong(optimizerColumn.array(), offset) & (-1L >>> (Long.SIZE - sizeBytes * Byte.SIZE));
     }
 
     public KeyBatch getActivatedKeys() {
@@ -264,10 +270,14 @@ public final class StepColumns {
         byte kind = input.get(0) == 1 ? TRAINING_ENTRIES : input.get();
         OPTIMIZER_COLUMN.checkRange("kind of entries", kind, WHOLE_ENTRIES);
         hasWholeEntries = kind == WHOLE_ENTRIES;
-        entriesOffset = input.position();
         if (hasWholeEntries) {
+            eventCountBytes = input.get(0) < 3 ? Long.BYTES : input.get();
+            idleTimeBytes = input.get(0) < 3 ? Long.BYTES : input.get();
+            OPTIMIZER_COLUMN.checkRange("event count size less 1", eventCountBytes - 1L, Long.BYTES - 1);
+            OPTIMIZER_COLUMN.checkRange("idle time size less 1", idleTimeBytes - 1L, Long.BYTES - 1);
+            entriesOffset = input.position();
             ROW_COLUMN.checkField("number of quantized updates", updatePositions.getSize(), 0);
-            int endOffset = entriesOffset + keys.getSize() * WHOLE_ENTRY_BYTES;
+            int endOffset = entriesOffset + keys.getSize() * (Integer.BYTES + eventCountBytes + idleTimeBytes);
             checkOffset(endOffset, input.limit());
             input.position(endOffset);
         } else {

@@ -20,6 +20,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -177,17 +178,35 @@ final class StepWriter {
 
     /** Finishes a step whose changes all come from {@link #writeWholeRow} with {@code rows}. */
     Columns finishWholeRowStep(TableLayout layout, long version, IntList sortedTombstones, RowValues rows) {
+        int eventCountBytes = computeCounterBytes(rows::getEventCounts);
+        int idleTimeBytes = computeCounterBytes(rows::getIdleMillis);
         ByteBuffer optimizer = FrameFormat.OPTIMIZER_COLUMN
-                .startFrame(keyedCount * StepColumns.WHOLE_ENTRY_BYTES + PADDING_BYTES)
-                .put(StepColumns.WHOLE_ENTRIES);
+                .startFrame(
+                        keyedCount * (Integer.BYTES + eventCountBytes + idleTimeBytes) + Short.BYTES + PADDING_BYTES)
+                .put(StepColumns.WHOLE_ENTRIES)
+                .put((byte) eventCountBytes)
+                .put((byte) idleTimeBytes);
         for (int index = 0; index < keyedCount; index++) {
             int change = keyedChanges[index];
-            optimizer
-                    .putInt(rows.getOptimizerStates(change))
-                    .putLong(rows.getEventCounts(change))
-                    .putLong(rows.getIdleMillis(change));
+            optimizer.putInt(rows.getOptimizerStates(change));
+            putCounter(optimizer, rows.getEventCounts(change), eventCountBytes);
+            putCounter(optimizer, rows.getIdleMillis(change), idleTimeBytes);
         }
         return finishColumns(createRowColumn(layout, version, sortedTombstones), optimizer);
+    }
+
+    /** Returns the bytes that hold the counter of every keyed row. */
+    private int computeCounterBytes(IntToLongFunction getCounter) {
+        long bits = 1;
+        for (int index = 0; index < keyedCount; index++) {
+            bits |= getCounter.applyAsLong(keyedChanges[index]);
+        }
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(bits), Byte.SIZE);
+    }
+
+    /** Overwrites a whole word. */
+    private static void putCounter(ByteBuffer output, long value, int sizeBytes) {
+        output.putLong(output.position(), value).position(output.position() + sizeBytes);
     }
 
     private static Columns finishColumns(ByteBuffer rows, ByteBuffer optimizer) {

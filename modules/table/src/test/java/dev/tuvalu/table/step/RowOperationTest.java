@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Booleans;
+import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowValues;
@@ -16,9 +17,12 @@ import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.table.TestShard;
+import dev.tuvalu.table.codec.FrameFormat;
 import dev.tuvalu.table.codec.UpdateEncoding;
 import dev.tuvalu.table.dormant.StoredRows;
 import dev.tuvalu.table.eviction.MemoryShare;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -60,6 +64,35 @@ class RowOperationTest {
         assertThat(listRows(shard)).containsExactlyInAnyOrder(residentRow, rows.takeRows());
         assertThat(shard.owner.getEventCount(0)).isEqualTo(1L << 40);
         assertThat(shard.owner.getEventCount(1)).isEqualTo(3);
+    }
+
+    @Test
+    void readsTheEightByteCountersOfAnOptimizerColumnOfVersion2() {
+        var builder = new RowValuesBuilder(ROW_LENGTH);
+        builder.addRow(0, 0, createWeights(5), 11, 300, 9000);
+        RowValues rows = builder.takeRows();
+        ByteString rowColumn = new OperationEncoder(shard.schema, shard.settings)
+                .encodeOperation(
+                        shard.owner,
+                        RowOperation.newBuilder().setWrittenRows(rows).build(),
+                        shard.clockMillis,
+                        Long.MAX_VALUE,
+                        new SplittableRandom(1))
+                .step()
+                .rows();
+        ByteBuffer optimizer = ByteBuffer.allocate(30)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put((byte) 2)
+                .put(StepColumns.WHOLE_ENTRIES)
+                .putInt(11)
+                .putLong(300)
+                .putLong(9000)
+                .put(rowColumn.substring(rowColumn.size() - Integer.BYTES).toByteArray());
+        FrameFormat.finishFrame(optimizer);
+
+        shard.owner.applyStep(1, shard.clockMillis, rowColumn, ByteString.copyFrom(optimizer));
+
+        assertThat(listRows(shard)).containsExactly(rows);
     }
 
     @Test

@@ -40,7 +40,7 @@ public record CutCoordinator(NodeContext context, Cluster cluster) {
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
-/** Returns a cut that covers {@code minToken}, or fails with {@code UNAVAILABLE}. Thread-safe. */
+    /** Returns a cut that covers {@code minToken}, or fails with {@code UNAVAILABLE}. Thread-safe. */
     public CompletableFuture<Cut> createCut(Token minToken) {
         var futures = new LoopFutures(context.controlLoop());
         return futures.chainStage(

@@ -1,6 +1,5 @@
 package dev.tuvalu.trainer.owner;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,13 +35,13 @@ final class CutHold {
     static final Duration TIMEOUT = Duration.ofMillis(400);
 
     /** The longest alignment of a shard that waits for nothing but its own steps, so that the hold delays little. */
- static final Duration MAX_ALIGNMENT_TIME = Duration.ofSeconds(4);
+    static final Duration MAX_ALIGNMENT_TIME = Duration.ofSeconds(4);
 
- private final EventLoop scope;
+    private final EventLoop scope;
     private final GradientInbox inbox;
     private final BooleanSupplier isBuilderBusy;
-private final Runnable onLimitChange;
-private long alignmentDeadlineNanos;
+    private final Runnable onLimitChange;
+    private long alignmentDeadlineNanos;
     private OptionalLong cutId = OptionalLong.empty();
     private EventLoop.Timer timer = () -> {};
     private @Nullable CompletableFuture<AlignResponse> alignment;
@@ -50,8 +50,8 @@ private long alignmentDeadlineNanos;
     private @Nullable CompletableFuture<AlignResponse> uncommittedAlignment;
 
     /** {@code isBuilderBusy} returns whether the next step could take no push even without the hold. */
-CutHold(EventLoop scope, GradientInbox inbox, BooleanSupplier isBuilderBusy, Runnable onLimitChange) {
-this.isBuilderBusy = isBuilderBusy;
+    CutHold(EventLoop scope, GradientInbox inbox, BooleanSupplier isBuilderBusy, Runnable onLimitChange) {
+        this.isBuilderBusy = isBuilderBusy;
         this.scope = scope;
         this.inbox = inbox;
         this.onLimitChange = onLimitChange;
@@ -117,7 +117,7 @@ this.isBuilderBusy = isBuilderBusy;
     private CompletableFuture<AlignResponse> beginAlignment(List<Long> targetPositions) {
         var result = new CompletableFuture<AlignResponse>();
         alignment = result;
-alignmentDeadlineNanos = scope.getNanos() + MAX_ALIGNMENT_TIME.toNanos();
+        alignmentDeadlineNanos = scope.getNanos() + MAX_ALIGNMENT_TIME.toNanos();
         inbox.setLimit(targetPositions.stream().map(LogPosition::decodePosition).toList());
         onLimitChange.run();
         startTimer();
@@ -128,8 +128,10 @@ alignmentDeadlineNanos = scope.getNanos() + MAX_ALIGNMENT_TIME.toNanos();
         List<LogPosition> positions = inbox.getDrainedPositions();
         timer.cancel();
         timer = scope.schedule(TIMEOUT, () -> {
-            boolean waitsForOwnSteps = isStepDue() || isBuilderBusy.getAsBoolean() || !inbox.getDrainedPositions().equals(positions);
- if (alignment != null && waitsForOwnSteps && scope.getNanos() - alignmentDeadlineNanos < 0) {
+            boolean waitsForOwnSteps = isStepDue()
+                    || isBuilderBusy.getAsBoolean()
+                    || !inbox.getDrainedPositions().equals(positions);
+            if (alignment != null && waitsForOwnSteps && scope.getNanos() - alignmentDeadlineNanos < 0) {
                 startTimer();
             } else {
                 abandonCut();
@@ -139,8 +141,7 @@ alignmentDeadlineNanos = scope.getNanos() + MAX_ALIGNMENT_TIME.toNanos();
 
     private void abandonCut() {
         if (alignment != null) {
-            alignment.completeExceptionally(
-                    createError("it lacks the pushes of a worker, or its steps are too slow"));
+            alignment.completeExceptionally(createError("it lacks the pushes of a worker, or its steps are too slow"));
         }
         endHold();
         onLimitChange.run();

@@ -219,10 +219,10 @@ final class ShardOwner {
     }
 
     private boolean isBuilderBusy() {
- return preparing || builder.isFull() || inbox.hasDueOperation() || inbox.isThrottled();
-}
+        return preparing || builder.isFull() || inbox.hasDueOperation() || inbox.isThrottled();
+    }
 
-private void resumeDraining() {
+    private void resumeDraining() {
         drainInbox();
         scheduleStep();
     }
