@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -155,9 +154,8 @@ class CutTest {
                 "model.hidden_units=32",
                 "table.max_memory=600000",
                 "table.max_disk=64MiB");
-        var nextId = new AtomicLong();
-        while (nextId.get() < 1400) {
-            fixture.scenario.trainRange(nextId.get(), nextId.addAndGet(100));
+        for (long id = 0; id < 1400; id += 100) {
+            fixture.scenario.trainRange(id, id + 100);
         }
         SimulatedModel model = fixture.createModel();
         var laterPageCount = new AtomicInteger();
