@@ -11,6 +11,7 @@ import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Learns amounts, weights per objective and late labels from files whose labels follow a known model. */
 class EvaluateLabelsTest {
@@ -101,8 +103,59 @@ class EvaluateLabelsTest {
     }
 
     @Test
+    void lateLabelsKeepTheCalibrationAndTheAuc() throws IOException {
+        var immediateRows = new ArrayList<String>(List.of("timestamp_ms,user,clip,author,category,finish,like"));
+        Path lateFile = writeEvents(3 * EVENT_COUNT, "finish,like,late", impression -> {
+            int finish = drawLabel(impression.logit - 0.7);
+            int like = drawLabel(1.5 * impression.logit - 3.5);
+            immediateRows.add(impression.formatRow(0, finish + "," + like));
+            return finish + like > 0 && random.nextDouble() < 0.78
+                    ? Stream.of(
+                            impression.formatRow(0, "0,0,0"),
+                            impression.formatRow(random.nextInt(30, 60), finish + "," + like + ",1"))
+                    : Stream.of(impression.formatRow(0, finish + "," + like + ",0"));
+        });
+
+        JsonNode late = evaluateFile(lateFile, FINISH).get("objectives");
+        JsonNode immediate = evaluateFile(Files.write(directory.resolve("immediate"), immediateRows), FINISH)
+                .get("objectives");
+
+        for (String objective : List.of("finish", "like")) {
+            JsonNode expected = immediate.get(objective);
+            JsonNode actual = late.get(objective);
+            assertThat(actual.get("events")).isEqualTo(expected.get("events"));
+            assertThat(actual.get("mean_label")).isEqualTo(expected.get("mean_label"));
+            // The first predictions of any model are 0.5, which raises the mean of a rare objective in both runs.
+            assertThat(actual.get("mean_prediction").asDouble())
+                    .isCloseTo(expected.get("mean_prediction").asDouble(), withinPercentage(2));
+            assertThat(actual.get("auc").asDouble())
+                    .as(objective)
+                    .isGreaterThan(expected.get("auc").asDouble() - 0.003);
+        }
+    }
+
+    @ParameterizedTest(name = "a batch of late events every {0} events")
+    @ValueSource(ints = {200, 600})
+    void separateBatchesOfLateEventsKeepTheCalibration(int lateInterval) throws IOException {
+        Path file = writeEvents(EVENT_COUNT, "finish,late", impression -> {
+            int finish = drawLabel(impression.logit - 0.7);
+            int swipeDelay = -(impression.index % 200);
+            int lateDelay = lateInterval - 100 - impression.index % lateInterval;
+            return finish == 1 && random.nextDouble() < 0.78
+                    ? Stream.of(impression.formatRow(swipeDelay, "0,0"), impression.formatRow(lateDelay, "1,1"))
+                    : Stream.of(impression.formatRow(swipeDelay, finish + ",0"));
+        });
+
+        JsonNode report = evaluateFile(file, "model.objectives=[finish]");
+
+        assertThat(report.get("mean_prediction").asDouble())
+                .isCloseTo(report.get("mean_label").asDouble(), withinPercentage(3));
+        assertThat(report.get("auc").asDouble()).isGreaterThan(0.62);
+    }
+
+    @Test
     void anObjectivesWeightLeavesTheOthersUnweighted() throws IOException {
-        Path file = writeEvents("finish,like,weight_finish", impression -> {
+        Path file = writeEvents(EVENT_COUNT, "finish,like,weight_finish", impression -> {
             int finish = drawLabel(impression.logit - 1);
             return Stream.of(impression.formatRow(
                     0, "%d,%d,%d".formatted(finish, finish * drawLabel(-1), finish == 1 ? 30 : 1)));
@@ -148,6 +201,7 @@ class EvaluateLabelsTest {
 
     private Path writeWatchTimes() throws IOException {
         return writeEvents(
+                EVENT_COUNT,
                 "watch",
                 impression -> Stream.of(impression.formatRow(0, Float.toString((float)
                         (15 * Math.exp(0.7 * impression.logit) * random.nextExponential())))));
@@ -158,8 +212,9 @@ class EvaluateLabelsTest {
     }
 
     /** Most users and clips have few events, as in a real log. */
-    private Path writeEvents(String outcomeHeader, Function<Impression, Stream<String>> formatRows) throws IOException {
-        Stream<String> rows = IntStream.range(0, EVENT_COUNT).boxed().flatMap(index -> {
+    private Path writeEvents(int count, String outcomeHeader, Function<Impression, Stream<String>> formatRows)
+            throws IOException {
+        Stream<String> rows = IntStream.range(0, count).boxed().flatMap(index -> {
             int user = random.nextInt(1 + random.nextInt(6000));
             int clip = random.nextInt(1 + random.nextInt(2000));
             double logit =

@@ -134,6 +134,10 @@ public final class EventLabels {
         return lateEvents.get(event);
     }
 
+    public int countLateEvents() {
+        return lateEvents.cardinality();
+    }
+
     public void markAsLate(int event) {
         lateEvents.set(event);
     }

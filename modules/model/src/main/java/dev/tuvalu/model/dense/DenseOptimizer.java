@@ -6,11 +6,12 @@ import dev.tuvalu.model.Damping;
 import dev.tuvalu.model.LearningRate;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.ModelShape;
+import dev.tuvalu.model.RecentRates;
 import dev.tuvalu.model.math.VectorMath;
 import java.util.List;
 
 /**
- * Computes one step of the dense network, as a pure function of committed state and the step's gradients.
+ * Computes one step of the dense network, from committed state and the step's gradients. With late labels it also uses {@link RecentRates}, and is not thread-safe.
  *
  * <p>State format, little-endian: int32 version (2 to 5), then the float32 evidence of each group of {@link ModelShape}.
  * Version 1 lacks the groups of the scales. The state of the initial network is empty.
@@ -48,8 +49,11 @@ public final class DenseOptimizer {
     private final Damping scaleDamping = Damping.createForScales();
     private final Damping biasDamping = Damping.createForGlobalBiases();
 
+    private final RecentRates recentRates;
+
     public DenseOptimizer(Schema schema, ModelSettings settings) {
         shape = new ModelShape(schema, settings);
+        recentRates = new RecentRates(1, shape.getGroupCount());
         scalePriors = ScalePriors.listPriors(schema, settings);
         layerRate = new LearningRate(settings.denseVariance(), MEMORY_EVENTS, DIRECTION_COUNT);
     }
@@ -95,6 +99,12 @@ public final class DenseOptimizer {
 
     /** Applies {@code gradient} to a network that the caller has not shared, and overwrites the gradient. */
     void updateInPlace(DenseNetwork network, float[] evidence, DenseGradient gradient) {
+        if (network.getLabelWeights().getLateLabels().hasLabels()
+                || gradient.getLabelWeights().getLateLabels().hasLabels()) {
+            recentRates.startStep(0, (float) gradient.getEventCount(), gradient.getWeightSum() == 0);
+        } else {
+            recentRates.skipStep();
+        }
         updateLayer(
                 ModelShape.HIDDEN_GROUP,
                 0,
@@ -125,7 +135,8 @@ public final class DenseOptimizer {
     private void updateLayer(
             int group, int offset, int length, float agingEvents, float[] evidence, DenseGradient gradient) {
         float damping = layerDamping.computeFactor((float) gradient.getEventCount());
-        float rate = layerRate.computeRate(evidence[group], gradient.getLimitingCurvature(group), damping);
+        float rate = recentRates.limitRate(
+                group, layerRate.computeRate(evidence[group], gradient.getLimitingCurvature(group), damping));
         evidence[group] = layerRate.updateEvidence(evidence[group], gradient.getTotalCurvature(group), agingEvents);
         float[] values = gradient.getValues();
         VectorMath.scaleAndClip(-rate, LearningRate.MAX_UPDATE, values, offset, values, offset, length);
@@ -137,16 +148,17 @@ public final class DenseOptimizer {
         int group = shape.getGlobalBiasGroup(objective);
         int offset = shape.getGlobalBiasOffset(objective);
         float[] values = gradient.getValues();
+        float damping = biasDamping.computeFactor((float) gradient.getEventCount());
+        float rate = recentRates.limitRate(
+                group, biasRate.computeRate(evidence[group], gradient.getLimitingCurvature(group), damping));
         if (BiasWarmup.isActive(network, gradient, objective, evidence[group])) {
             values[offset] = BiasWarmup.computeChange(network, gradient, objective);
             evidence[group] = BiasWarmup.computeEvidence(network, gradient, objective);
             return;
         }
-        float damping = biasDamping.computeFactor((float) gradient.getEventCount());
         // Subtracts the error that the steps in flight have removed, as RowOptimizer does for a row's bias.
         float error =
                 values[offset] + damping * gradient.computeGradientDrift(objective, network.getGlobalBias(objective));
-        float rate = biasRate.computeRate(evidence[group], gradient.getLimitingCurvature(group), damping);
         evidence[group] = biasRate.updateEvidence(evidence[group], gradient.getTotalCurvature(group), agingEvents);
         values[offset] = VectorMath.clipValue(-rate * error, LearningRate.MAX_UPDATE);
     }
@@ -165,8 +177,13 @@ public final class DenseOptimizer {
         for (int index = shape.getBiasScaleOffset(objective); index < end; index++, group++) {
             ScalePriors.Prior prior = scalePriors[index - firstScale];
             float scale = parameters[index];
-            float rate = LearningRate.computeRate(
-                    prior.variance().computeAt(scale), evidence[group], gradient.getLimitingCurvature(group), damping);
+            float rate = recentRates.limitRate(
+                    group,
+                    LearningRate.computeRate(
+                            prior.variance().computeAt(scale),
+                            evidence[group],
+                            gradient.getLimitingCurvature(group),
+                            damping));
             evidence[group] = scaleRate.updateEvidence(evidence[group], gradient.getTotalCurvature(group), agingEvents);
             float change = VectorMath.clipValue(-rate * gradient.getValues()[index], limit);
             // A restored or stored scale can be below its minimum. A jump to the minimum would change every score.

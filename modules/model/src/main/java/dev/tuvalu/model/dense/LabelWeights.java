@@ -71,14 +71,12 @@ public final class LabelWeights {
         var merged = new LabelWeights(weightSums.length / 2);
         for (int index = 0; index < weightSums.length; index++) {
             double divisor = 1 + later.eventCounts[index] / MEMORY_EVENTS;
-            if (index % 2 == 1) {
-                merged.lateLabels.setMergedSums(index / 2, lateLabels, later.lateLabels, divisor);
-            }
             // Rounded as in the encoding, so that a decoded network trains exactly as the original.
             merged.weightSums[index] = (float) ((weightSums[index] + later.weightSums[index]) / divisor);
             merged.eventCounts[index] = (float) ((eventCounts[index] + later.eventCounts[index]) / divisor);
             merged.fractionSums[index] = (float) ((fractionSums[index] + later.fractionSums[index]) / divisor);
         }
+        merged.lateLabels.setMergedSums(lateLabels, later.lateLabels);
         return merged;
     }
 
@@ -118,12 +116,6 @@ public final class LabelWeights {
         return lateLabels;
     }
 
-    /** Returns the part of the positive labels' weight that arrived late. */
-    double getLateShare(int objective) {
-        double positiveWeight = weightSums[2 * objective + 1];
-        return positiveWeight > 0 ? Math.min(1, lateLabels.getWeightSum(objective) / positiveWeight) : 0;
-    }
-
     ByteBuffer encodeTo(ByteBuffer target) {
         for (int index = 0; index < weightSums.length; index++) {
             target.putFloat((float) weightSums[index]).putFloat((float) eventCounts[index]);
@@ -144,7 +136,8 @@ public final class LabelWeights {
             lateLabels.addEncoded(source);
         } else {
             for (int objective = 0; objective < weightSums.length / 2; objective++) {
-                lateLabels.addLabel(objective, getEventCount(objective, 1), 1, /* isLate= */ false);
+                lateLabels.addLabel(
+                        objective, getEventCount(objective, 1), getMeanWeight(objective, 1), /* isLate= */ false);
             }
         }
     }

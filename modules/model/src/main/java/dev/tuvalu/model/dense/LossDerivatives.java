@@ -81,7 +81,7 @@ final class LossDerivatives {
         dispersion = (float) past.getDispersion(objective);
         meanVariance = (float) past.getVarianceAtMean(objective);
         lateFactor = (float) past.getLateLabels().getScaleFactor(objective, network.getGlobalBias(objective));
-        countedShare = (float) (1 - (1 - lateFactor) * past.getLateShare(objective));
+        countedShare = (float) (1 - (1 - lateFactor) * past.getLateLabels().getShare(objective));
     }
 
     /** Reads the {@code count} events from index {@code first} of {@code probabilities} and {@code labels}. */
@@ -104,12 +104,8 @@ final class LossDerivatives {
             weights[event] = weight / precision;
             errors[event] = error;
             exactCurvatures[event] = (isLate ? LATE_CURVATURE_FRACTION : weight) * variance;
-            // A confident, wrong prediction has almost no curvature, and its Newton step would be unbounded. A late
-            // event adds what
-            // that bound lacked in its earlier event.
-            curvatures[event] = isLate
-                    ? Math.max(0, positiveWeight * ((1 - probability) / 4 - variance))
-                    : Math.max(weight * variance, Math.abs(error) / 4);
+            // A confident, wrong prediction has almost no curvature, and its Newton step would be unbounded.
+            curvatures[event] = Math.max(weight * variance, Math.abs(error) / 4);
             lateEvents[event] = isLate;
             hasLateEvent |= isLate;
             zeroLabelErrors[event] = (float) (eventWeight * weightFactors[0]) * probability;

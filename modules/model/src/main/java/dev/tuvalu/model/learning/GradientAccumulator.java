@@ -77,6 +77,7 @@ public final class GradientAccumulator implements RowUpdates {
             biasDrifts[objective] = sums.getBiasDrift(index, objective, weights[offset + dimension + objective]);
         }
         int feature = getKeys().getFeature(index);
+        optimizer.startRow(getKeys().getHash(index), sums, index);
         int nextState =
                 optimizer.computeUpdate(feature, sums, index, biasDrifts, previousEventCount, optimizerState, update);
         if (optimizer.hasEmbeddingDecay(feature)) {

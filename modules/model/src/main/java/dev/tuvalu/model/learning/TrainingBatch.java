@@ -63,6 +63,7 @@ public final class TrainingBatch {
     private int[] latestEventOfRow = new int[0];
     private float[] shares = new float[0];
     private boolean isWeighted;
+    private int denseStride = 1;
     private ByteString embeddingSeeds = ByteString.EMPTY;
 
     public TrainingBatch(Schema schema, ModelSettings settings) {
@@ -143,7 +144,10 @@ public final class TrainingBatch {
         rowGradients.clear();
         rowGradients.growTo(keys.getSize());
         countEvents();
-        int denseStride = Math.clamp(labels.getSize() / MIN_DENSE_SAMPLE_EVENTS, 1, MAX_DENSE_BLOCK_STRIDE);
+        // Late labels must be sampled at the rate of the earlier events whose gradients they correct.
+        if (2 * labels.countLateEvents() <= labels.getSize()) {
+            denseStride = Math.clamp(labels.getSize() / MIN_DENSE_SAMPLE_EVENTS, 1, MAX_DENSE_BLOCK_STRIDE);
+        }
         // A fixed phase would bias the sample if clients order their batches, such as by label.
         int densePhase = Math.floorMod(network.computeSamplingHash(), denseStride);
         for (int first = 0; first < labels.getSize(); first += InputBlock.BLOCK_SIZE) {

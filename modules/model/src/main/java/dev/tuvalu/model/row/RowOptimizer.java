@@ -7,6 +7,7 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.Damping;
 import dev.tuvalu.model.LearningRate;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.RecentRates;
 import dev.tuvalu.model.math.VectorMath;
 
 /**
@@ -33,6 +34,8 @@ public final class RowOptimizer {
 
     private static final float MEMORY_PER_PAST_EVENT = 0.25f;
 
+    private static final int RECENT_RATE_SLOTS = 2048;
+
     private final int dimension;
     private final int objectiveCount;
     private final short[] initialMagnitudes;
@@ -44,6 +47,10 @@ public final class RowOptimizer {
     private final LearningRate[] embeddingRates;
     private final Damping currentDamping;
     private final Damping delayedDamping;
+    /** Has slots from the first late event on. */
+    private RecentRates recentRates = new RecentRates(0, 0);
+
+    private boolean hasSeenLateEvent;
     private ByteString embeddingSeeds;
 
     public RowOptimizer(Schema schema, ModelSettings settings) {
@@ -92,6 +99,21 @@ public final class RowOptimizer {
         }
     }
 
+    /** Precedes {@link #computeUpdate} for the row whose key has the hash {@code keyHash}. */
+    public void startRow(long keyHash, RowGradients gradients, int row) {
+        float weightSum = gradients.getWeightSum(row);
+        if (weightSum == 0 && !hasSeenLateEvent) {
+            hasSeenLateEvent = true;
+            recentRates = new RecentRates(RECENT_RATE_SLOTS, objectiveCount + 1);
+        }
+        // A single ordinary event, which most rows have, is not damped.
+        if (hasSeenLateEvent && (weightSum == 0 || gradients.getEventCount(row) > 1)) {
+            recentRates.startStep(keyHash, (float) gradients.getEventCount(row), weightSum == 0);
+        } else {
+            recentRates.skipStep();
+        }
+    }
+
     /**
      * Computes the finite change of the row at index {@code row} of {@code gradients}.
      *
@@ -128,7 +150,8 @@ public final class RowOptimizer {
             curvature = curvature > minCurvature ? curvature : minCurvature;
             // Subtracts the error that the steps in flight have removed, if the other groups moved as this one did.
             float gradient = error + biasDamping * curvature * biasDrifts[objective];
-            float rate = biasRates[feature].computeRate(evidence, curvature, biasDamping);
+            float rate =
+                    recentRates.limitRate(objective, biasRates[feature].computeRate(evidence, curvature, biasDamping));
             update[dimension + objective] = VectorMath.clipValue(-rate * gradient, LearningRate.MAX_UPDATE);
         }
 
@@ -226,7 +249,9 @@ public final class RowOptimizer {
             int feature, RowGradients gradients, int row, float[] biasDrifts, float evidence) {
         Damping damping = isDelayed(biasDrifts) ? delayedDamping : currentDamping;
         float factor = damping.computeFactor(gradients.getEventCount(row));
-        return embeddingRates[feature].computeRate(evidence, gradients.getDirectionalCurvature(row), factor);
+        return recentRates.limitRate(
+                objectiveCount,
+                embeddingRates[feature].computeRate(evidence, gradients.getDirectionalCurvature(row), factor));
     }
 
     private static float decodeEmbeddingEvidence(int state) {

@@ -114,7 +114,7 @@ class DenseNetworkTest {
         assertThat(decoded.getParameters())
                 .isEqualTo(decodeNetwork(MODEL, encoded).getParameters());
         assertThat(decoded.getLabelWeights().getMeanWeight(0, 1)).isEqualTo(2);
-        assertThat(decoded.getLabelWeights().getLateShare(0)).isZero();
+        assertThat(decoded.getLabelWeights().getLateLabels().getShare(0)).isZero();
         assertThat(decoded.getLabelWeights().getLateLabels().getScaleFactor(0, -5))
                 .isEqualTo(0.5);
     }
