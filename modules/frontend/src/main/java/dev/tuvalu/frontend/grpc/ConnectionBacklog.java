@@ -1,14 +1,30 @@
 package dev.tuvalu.frontend.grpc;
 
+import dev.tuvalu.api.Limits;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * The calls of one gRPC connection whose headers have arrived and whose message has not. Flow control holds back
  * messages but not headers, so this is the queue in the client, whether the I/O thread or the link is the bottleneck.
- * Its limit is what the connection delivers in half a second. Not thread-safe.
+ * Its limit is what the connection delivers within the queueing time of its calls. Not thread-safe.
  */
 final class ConnectionBacklog {
-    /** About 8 ms of 200-candidate requests. */
+    /** How many times a call counts, and how long it may queue. */
+    enum CallKind {
+        SCORE(1, 50),
+        SCORE_BATCH(Limits.SCORE_BATCH_WEIGHT, 50),
+        OTHER(1, 500);
+
+        private final int weight;
+        private final long queueNanos;
+
+        CallKind(int weight, long queueMillis) {
+            this.weight = weight;
+            this.queueNanos = MILLISECONDS.toNanos(queueMillis);
+        }
+    }
+
+    /** About 25 ms of single 200-candidate requests. */
     static final int MAX_SIZE = 128;
 
     static final int MIN_SIZE = 16;
@@ -16,8 +32,10 @@ final class ConnectionBacklog {
 
     private int size;
     private long windowStartNanos;
-    private int messageCount;
-    private int previousMessageCount;
+    /** The sum of weight times queueing time over the window's messages. Divided by the window's length, it is the limit. */
+private long deliveredNanos;
+
+private long previousLimit;
 
     ConnectionBacklog(long nowNanos) {
         windowStartNanos = nowNanos;
@@ -27,22 +45,21 @@ final class ConnectionBacklog {
         return size;
     }
 
-    /** Adds a call that counts {@code weight} times. */
-    void addCall(int weight) {
-        size += weight;
+    void addCall(CallKind kind) {
+        size += kind.weight;
     }
 
-    void removeCall(int weight, boolean hasMessage) {
-        size -= weight;
-        messageCount += hasMessage ? weight : 0;
+    void removeCall(CallKind kind, boolean hasMessage) {
+        size -= kind.weight;
+        deliveredNanos += hasMessage ? kind.weight * kind.queueNanos : 0;
     }
 
     boolean isFull(long nowNanos) {
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-            previousMessageCount = (int) (messageCount * WINDOW_NANOS / (nowNanos - windowStartNanos));
-            messageCount = 0;
+            previousLimit = deliveredNanos / (nowNanos - windowStartNanos);
+            deliveredNanos = 0;
             windowStartNanos = nowNanos;
         }
-        return size >= Math.clamp(Math.max(messageCount, previousMessageCount), MIN_SIZE, MAX_SIZE);
+        return size >= Math.clamp(Math.max(deliveredNanos / WINDOW_NANOS, previousLimit), MIN_SIZE, MAX_SIZE);
     }
 }

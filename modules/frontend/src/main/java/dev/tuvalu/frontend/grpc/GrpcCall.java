@@ -1,5 +1,7 @@
 package dev.tuvalu.frontend.grpc;
 
+import dev.tuvalu.api.v1.ScoreRequest;
+import dev.tuvalu.frontend.grpc.ConnectionBacklog.CallKind;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -30,7 +32,14 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
             parser = DiscardUnknownFieldsParser.wrap(parser);
         }
 
-        boolean isScoreBatch() {
+        CallKind getKind() {
+if (isScoreBatch()) {
+return CallKind.SCORE_BATCH;
+}
+return requestType.equals(ScoreRequest.getDescriptor()) ? CallKind.SCORE : CallKind.OTHER;
+}
+
+boolean isScoreBatch() {
             return requestType.equals(ScoreBatchRequest.getDescriptor());
         }
     }

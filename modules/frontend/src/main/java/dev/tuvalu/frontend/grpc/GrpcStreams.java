@@ -1,5 +1,6 @@
 package dev.tuvalu.frontend.grpc;
 
+import dev.tuvalu.frontend.grpc.ConnectionBacklog.CallKind;
 import static dev.tuvalu.frontend.grpc.GrpcResponder.GRPC_CONTENT_TYPE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -54,8 +55,8 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
         GrpcCall<?, ?> call;
 
         boolean isStarted;
-        /** 0 once the call has left the backlog. */
-        int backlogWeight;
+        /** Null unless the call is in the backlog. */
+@Nullable CallKind backlogKind;
 
         int serviceBytes;
     }
@@ -214,8 +215,8 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
         guard.markAuthenticated();
         stream.isStarted = true;
         stream.call = new GrpcCall<>(method, callResponder, streamId, admission, guard);
-        stream.backlogWeight = method.isScoreBatch() ? Limits.SCORE_BATCH_WEIGHT : 1;
-        backlog.addCall(stream.backlogWeight);
+        stream.backlogKind = method.getKind();
+backlog.addCall(stream.backlogKind);
     }
 
     private void scheduleFlush() {
@@ -225,9 +226,7 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
     }
 
     private void leaveBacklog(Stream stream, boolean hasMessage) {
-        if (stream.backlogWeight > 0) {
-            backlog.removeCall(stream.backlogWeight, hasMessage);
-            stream.backlogWeight = 0;
+        if (stream.backlogKind != null) { backlog.removeCall(stream.backlogKind, hasMessage); stream.backlogKind = null;
             Objects.requireNonNull(shedder).handleBacklogDecrease();
         }
     }
@@ -251,7 +250,7 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
             GrpcCall<?, ?> call = stream.call;
             if (call != null && call.hasResponseBefore(expiredNanos)) {
                 guard.closeConnection();
-            } else if (call != null && stream.backlogWeight > 0 && call.getStartNanos() - expiredNanos < 0) {
+            } else if (call != null && stream.backlogKind != null && call.getStartNanos() - expiredNanos < 0) {
                 call.refuseUpload(new TuvaluException(
                         ErrorCode.UNAVAILABLE,
                         "The request was not received within frontend.transfer_timeout (%d ms)"
