@@ -85,9 +85,10 @@ public final class Visibility {
         // Only scoring reads the dense shard.
         ScoreRequest.Builder request =
                 ScoreRequest.newBuilder().setMinToken(token).setMaxWaitMs((int) MAX_WAIT.toMillis());
-        topology.getFeaturesList()
-                .forEach(feature -> request.addColumns(
-                        Column.newBuilder().setFeature(feature.getName()).addIds(0)));
+        for (Topology.Feature feature : topology.getFeaturesList()) {
+Column.Builder column = Column.newBuilder().setFeature(feature.getName());
+request.addColumns(feature.getNumeric() ? column.addNumbers(0) : column.addIds(0));
+}
         return connection
                 .getRows(replica, createEveryShardRequest(token, MAX_WAIT).build())
                 .thenCombine(
