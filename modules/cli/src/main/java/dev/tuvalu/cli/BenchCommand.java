@@ -2,6 +2,8 @@ package dev.tuvalu.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.typesafe.config.ConfigFactory;
+import com.typesafe.config.ConfigRenderOptions;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.LocalCluster;
 import dev.tuvalu.cli.local.LocalClusterOptions;
@@ -68,6 +70,11 @@ final class BenchCommand extends Subcommand {
     @Option(names = "--skip-preload", description = "Skips the preload even if rows are missing.")
     private boolean skipPreload;
 
+    @Option(
+            names = "--print-config",
+            description = "Runs no load: prints the configuration that a cluster needs for --schema.")
+    private boolean printsConfig;
+
     @Option(names = "--trainers", paramLabel = "N", description = "The trainers of the temporary cluster.")
     private @Nullable Integer trainerCount;
 
@@ -89,6 +96,10 @@ final class BenchCommand extends Subcommand {
             return publishReport(BenchReport.mergeReports(partialReports));
         }
         BenchSettings settings = options.createSettings();
+        if (printsConfig) {
+            settings.schema().getConfig().lines().forEach(getOutput()::println);
+            return ExitCode.OK;
+        }
         checkArgument(
                 settings.generatorCount() == 1 || (reportFile != null && cluster.isSpecified()),
                 "--generator-count is %s, which requires --report and either --url or --dir",
@@ -117,7 +128,14 @@ final class BenchCommand extends Subcommand {
             return runGenerator(cluster.resolveEndpoint(), settings);
         }
         printProgress("Starting a temporary cluster");
-        try (TemporaryCluster temporary = LocalCluster.startTemporaryCluster(localOptions)) {
+        var overrides = new ArrayList<String>();
+        ConfigFactory.parseString(settings.schema().getConfig())
+                .entrySet()
+                .forEach(entry ->
+                        overrides.add(entry.getKey() + "=" + entry.getValue().render(ConfigRenderOptions.concise())));
+        overrides.addAll(config.getOverrides());
+        try (TemporaryCluster temporary = LocalCluster.startTemporaryCluster(
+                new LocalClusterOptions(null, trainerCount, replicaCount, config.getFile(), overrides))) {
             return runGenerator(temporary.cluster().getEndpoint(), settings);
         }
     }

@@ -3,6 +3,7 @@ package dev.tuvalu.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.tuvalu.loadgen.BenchSettings;
+import dev.tuvalu.loadgen.load.BenchSchema;
 import dev.tuvalu.workload.TrafficMix;
 import dev.tuvalu.workload.TrafficMix.Popularity;
 import java.util.ArrayList;
@@ -17,6 +18,12 @@ import picocli.CommandLine.Option;
 /** The options that all generators of one benchmark run share. Rates are totals over the generators. */
 final class BenchOptions {
     private static final double DEFAULT_UNIFORM_SHARE = 0.005;
+
+    @Option(
+            names = "--schema",
+            paramLabel = "NAME",
+            description = "default, or production: 16 features and five objectives.")
+    private BenchSchema schema = BenchSchema.DEFAULT;
 
     @Option(names = "--rows", paramLabel = "N", description = "Users, clips and authors to preload.")
     private long rows = 1_000_000;
@@ -129,6 +136,7 @@ final class BenchOptions {
         return new BenchSettings(
                 runId == null ? UUID.randomUUID().toString() : runId,
                 generatorCount,
+                schema,
                 rows,
                 seed,
                 warmupSeconds,

@@ -6,6 +6,8 @@ import static dev.tuvalu.core.data.Ranges.checkRange;
 import com.google.common.hash.Hashing;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.loadgen.audit.AuditSample;
+import dev.tuvalu.loadgen.load.BenchSchema;
+import dev.tuvalu.loadgen.load.RequestFactory;
 import dev.tuvalu.workload.Population;
 import dev.tuvalu.workload.TrafficMix;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.Map;
 public record BenchSettings(
         String runId,
         int generatorCount,
+        BenchSchema schema,
         long rows,
         long seed,
         int warmupSeconds,
@@ -69,6 +72,11 @@ public record BenchSettings(
 
     public Population createPopulation() {
         return new Population(rows, seed);
+    }
+
+    /** Returns a factory for one thread, whose events name no clip but their own. */
+    public RequestFactory createPlainFactory(String streamName) {
+        return schema.createFactory(createPopulation(), createSeed(streamName), /* hasHistories= */ false);
     }
 
     public AuditSample createAuditSample() {

@@ -5,6 +5,7 @@ import static dev.tuvalu.core.data.Ranges.checkRange;
 
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.loadgen.PhaseBarrier.Phase;
 import dev.tuvalu.loadgen.audit.AuditLedger;
 import dev.tuvalu.loadgen.audit.AuditSample;
@@ -22,7 +23,6 @@ import dev.tuvalu.loadgen.report.Measurements;
 import dev.tuvalu.loadgen.report.NodeUsage;
 import dev.tuvalu.loadgen.report.PartialReport;
 import dev.tuvalu.loadgen.report.TimedInterval;
-import dev.tuvalu.workload.Population;
 import dev.tuvalu.workload.TrafficMix;
 import java.time.Duration;
 import java.util.List;
@@ -108,14 +108,23 @@ public final class Benchmark {
         List<String> features = topology.getFeaturesList().stream()
                 .map(Topology.Feature::getName)
                 .toList();
+        Schema schema = settings.schema().createSchema();
+        List<String> expectedFeatures =
+                schema.features().stream().map(Schema.Feature::name).toList();
         checkArgument(
-                features.equals(Population.FEATURES)
+                features.equals(expectedFeatures)
                         && topology.getActionLabelsMap().keySet().containsAll(WorkloadRequests.ACTION_NAMES),
-                "The cluster has the features %s and the actions %s; the benchmark needs %s and %s",
+                "The cluster has the features %s and the actions %s; the benchmark needs %s and %s. \"tuvalu bench --schema %s --print-config\" prints its configuration",
                 features,
                 topology.getActionLabelsMap().keySet(),
-                Population.FEATURES,
-                WorkloadRequests.ACTION_NAMES);
+                expectedFeatures,
+                WorkloadRequests.ACTION_NAMES,
+                settings.schema());
+        checkArgument(
+                topology.getObjectivesList().containsAll(schema.objectives()),
+                "The cluster has the objectives %s; the benchmark needs %s",
+                topology.getObjectivesList(),
+                schema.objectives());
         checkArgument(
                 !phaseBarrier.isRunIdUsed(),
                 "--run-id is \"%s\", which generator %s has already used on this cluster",

@@ -56,7 +56,8 @@ final class PhaseBarrier {
         EventBatch events = WorkloadRequests.createEventBatch();
         events.add(ids, false);
         Calls.waitForResult(BatchSender.sendUntilAcknowledged(
-                connection, WorkloadRequests.createEventsRequest(settings.runId(), events)));
+                connection,
+                settings.createPlainFactory(phase + "/requests").createEventsRequest(settings.runId(), events)));
         return events;
     }
 

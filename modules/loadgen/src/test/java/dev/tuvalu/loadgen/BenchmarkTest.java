@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tuvalu.loadgen.load.BenchSchema;
 import dev.tuvalu.loadgen.report.BenchReport;
 import dev.tuvalu.loadgen.report.PartialReport;
 import dev.tuvalu.loadgen.report.ReportFiles;
@@ -134,6 +135,7 @@ class BenchmarkTest {
         return new BenchSettings(
                 "run",
                 generatorCount,
+                BenchSchema.DEFAULT,
                 20_000,
                 1,
                 0,

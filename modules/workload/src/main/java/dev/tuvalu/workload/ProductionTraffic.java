@@ -48,6 +48,7 @@ public final class ProductionTraffic {
     /** The rate of each objective after the first, among the events that have a positive first label. */
     private static final double[] CONDITIONAL_RATES = {0.5, 0.045, 0.0075, 0.0045};
 
+    private final int maxHistoryLength;
     private final Population population;
     private final SplittableRandom random;
     private final ZipfDistribution clips;
@@ -56,6 +57,11 @@ public final class ProductionTraffic {
     private final ZipfDistribution tags = new ZipfDistribution(100_000, ZIPF_EXPONENT);
 
     public ProductionTraffic(Population population, long seed) {
+        this(population, seed, /* hasHistories= */ true);
+    }
+
+    public ProductionTraffic(Population population, long seed, boolean hasHistories) {
+        maxHistoryLength = hasHistories ? MAX_HISTORY_LENGTH : 0;
         this.population = population;
         random = new SplittableRandom(seed);
         clips = new ZipfDistribution(population.getCount(CLIP), ZIPF_EXPONENT);
@@ -73,9 +79,22 @@ public final class ProductionTraffic {
         target.finishEvent(positiveMask, 0, 1);
     }
 
+    /**
+     * Adds one event per candidate to the empty {@code target}. Only the first has request-side values. {@code columns} has one user, and
+     * the candidates' other {@link Population#FEATURES}.
+     */
+    public void addRequest(long[][] columns, EventBatch target) {
+        addRequestValues(columns[USER][0], target);
+        for (int candidate = 0; candidate < columns[CLIP].length; candidate++) {
+            addCandidateValues(
+                    columns[CLIP][candidate], columns[AUTHOR][candidate], columns[CATEGORY][candidate], target);
+            target.finishEvent(0, 0, 1);
+        }
+    }
+
     private void addRequestValues(long userId, EventBatch target) {
         target.addId(USER, userId);
-        for (int remaining = random.nextInt(MAX_HISTORY_LENGTH + 1); remaining > 0; remaining--) {
+        for (int remaining = random.nextInt(maxHistoryLength + 1); remaining > 0; remaining--) {
             target.addId(HISTORY, population.getId(CLIP, clips.selectRank(random.nextLong())));
         }
         target.addId(DEVICE, devices.selectRank(KeyBatch.hashKey(DEVICE, userId)));

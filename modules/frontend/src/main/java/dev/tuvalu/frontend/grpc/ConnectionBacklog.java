@@ -1,7 +1,8 @@
 package dev.tuvalu.frontend.grpc;
 
-import dev.tuvalu.api.Limits;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tuvalu.api.Limits;
 
 /**
  * The calls of one gRPC connection whose headers have arrived and whose message has not. Flow control holds back
@@ -33,9 +34,9 @@ final class ConnectionBacklog {
     private int size;
     private long windowStartNanos;
     /** The sum of weight times queueing time over the window's messages. Divided by the window's length, it is the limit. */
-private long deliveredNanos;
+    private long deliveredNanos;
 
-private long previousLimit;
+    private long previousLimit;
 
     ConnectionBacklog(long nowNanos) {
         windowStartNanos = nowNanos;

@@ -1,7 +1,5 @@
 package dev.tuvalu.frontend.grpc;
 
-import dev.tuvalu.api.v1.ScoreRequest;
-import dev.tuvalu.frontend.grpc.ConnectionBacklog.CallKind;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -13,9 +11,11 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.ScoreBatchRequest;
+import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.frontend.admission.Admission;
 import dev.tuvalu.frontend.admission.BulkExecutor;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
+import dev.tuvalu.frontend.grpc.ConnectionBacklog.CallKind;
 import dev.tuvalu.frontend.operation.Operation;
 import dev.tuvalu.frontend.operation.OperationCall;
 import java.io.IOException;
@@ -33,13 +33,13 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
         }
 
         CallKind getKind() {
-if (isScoreBatch()) {
-return CallKind.SCORE_BATCH;
-}
-return requestType.equals(ScoreRequest.getDescriptor()) ? CallKind.SCORE : CallKind.OTHER;
-}
+            if (isScoreBatch()) {
+                return CallKind.SCORE_BATCH;
+            }
+            return requestType.equals(ScoreRequest.getDescriptor()) ? CallKind.SCORE : CallKind.OTHER;
+        }
 
-boolean isScoreBatch() {
+        boolean isScoreBatch() {
             return requestType.equals(ScoreBatchRequest.getDescriptor());
         }
     }

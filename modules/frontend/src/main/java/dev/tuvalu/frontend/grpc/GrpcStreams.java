@@ -1,14 +1,13 @@
 package dev.tuvalu.frontend.grpc;
 
-import dev.tuvalu.frontend.grpc.ConnectionBacklog.CallKind;
 import static dev.tuvalu.frontend.grpc.GrpcResponder.GRPC_CONTENT_TYPE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.frontend.admission.Admission;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
+import dev.tuvalu.frontend.grpc.ConnectionBacklog.CallKind;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -56,7 +55,8 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
 
         boolean isStarted;
         /** Null unless the call is in the backlog. */
-@Nullable CallKind backlogKind;
+        @Nullable
+        CallKind backlogKind;
 
         int serviceBytes;
     }
@@ -216,7 +216,7 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
         stream.isStarted = true;
         stream.call = new GrpcCall<>(method, callResponder, streamId, admission, guard);
         stream.backlogKind = method.getKind();
-backlog.addCall(stream.backlogKind);
+        backlog.addCall(stream.backlogKind);
     }
 
     private void scheduleFlush() {
@@ -226,7 +226,9 @@ backlog.addCall(stream.backlogKind);
     }
 
     private void leaveBacklog(Stream stream, boolean hasMessage) {
-        if (stream.backlogKind != null) { backlog.removeCall(stream.backlogKind, hasMessage); stream.backlogKind = null;
+        if (stream.backlogKind != null) {
+            backlog.removeCall(stream.backlogKind, hasMessage);
+            stream.backlogKind = null;
             Objects.requireNonNull(shedder).handleBacklogDecrease();
         }
     }

@@ -1,6 +1,9 @@
 package dev.tuvalu.loadgen.audit;
 
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.workload.Population;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +24,19 @@ public final class AuditLedger {
     /** Counts a batch that is about to be sent. The caller must record a failure unless it is acknowledged. */
     public synchronized void countBatch(EventBatch events) {
         sample.countEvents(events, expectedGrowth);
+    }
+
+    /** Counts the clips in the histories of a batch, if it has any, after {@link #countBatch}. */
+    public void countHistories(SendEventsRequest batch) {
+        for (Column column : batch.getColumnsList()) {
+            if (column.getFeature().equals("history")) {
+                long[] growth = new long[expectedGrowth.length];
+                sample.countHistories(batch.getColumns(Population.CLIP), column, growth);
+                synchronized (this) {
+                    Arrays.setAll(expectedGrowth, counter -> expectedGrowth[counter] + growth[counter]);
+                }
+            }
+        }
     }
 
     /** Fails the audit. Only the first few descriptions are kept. */

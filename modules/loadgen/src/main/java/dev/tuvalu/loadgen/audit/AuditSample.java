@@ -3,6 +3,7 @@ package dev.tuvalu.loadgen.audit;
 import static dev.tuvalu.workload.Population.CLIP;
 import static dev.tuvalu.workload.Population.FEATURES;
 
+import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.workload.Population;
 import dev.tuvalu.workload.TrafficGenerator;
@@ -13,7 +14,8 @@ import java.util.List;
 
 /**
  * The event counters that the audit compares, in an order that every generator derives from the run's settings: the
- * dense shard's count, each feature's total, and then the counts of sampled rows. Immutable.
+ * dense shard's count, each feature's total, and then the counts of sampled rows. A second set of these
+ * counters has the expected growth from histories, which train the rows of clips unless they are read-only. Immutable.
  *
  * <p>The totals reveal a dropped or a doubled batch. The rows reveal one of each, unless both batches have equal
  * counts on all of them: the viral clips, the categories, and the first 1,024 clips, authors and users by popularity.
@@ -49,7 +51,7 @@ public final class AuditSample {
     }
 
     public int getCounterCount() {
-        return FIRST_ROW_COUNTER + rows.size();
+        return 2 * getHistoryOffset();
     }
 
     /** Adds the growth that training {@code events} once must cause. */
@@ -60,18 +62,42 @@ public final class AuditSample {
         for (int feature = 0; feature < FEATURES.size(); feature++) {
             long[] ids = events.getColumn(feature);
             for (int event = 0; event < events.getSize(); event++) {
-                int row = slots[feature][(int) ids[event] & SLOT_MASK];
-                if (row >= 0 && rows.get(row).id() == ids[event]) {
-                    counters[FIRST_ROW_COUNTER + row]++;
-                }
+                countRow(feature, ids[event], counters, 0);
             }
         }
     }
 
+    /** Adds the growth from {@code histories}. An event counts once for each distinct row. */
+    public void countHistories(Column clips, Column histories, long[] counters) {
+        int start = 0;
+        for (int event = 0; event < clips.getIdsCount(); event++) {
+            int end = start + histories.getIdCounts(event);
+            for (int index = start; index < end; index++) {
+                long id = histories.getIds(index);
+                boolean isRepeated = id == clips.getIds(event);
+                for (int earlierIndex = start; earlierIndex < index; earlierIndex++) {
+                    isRepeated |= histories.getIds(earlierIndex) == id;
+                }
+                if (!isRepeated) {
+                    counters[getHistoryOffset() + FIRST_FEATURE_COUNTER + CLIP]++;
+                    countRow(CLIP, id, counters, getHistoryOffset());
+                }
+            }
+            start = end;
+        }
+    }
+
     /** Describes each counter that did not grow as expected. Counters of expiring features may grow by less. */
-    public List<String> listMismatches(long[] expected, long[] actual, List<String> expiringFeatures) {
+    public List<String> listMismatches(long[] expectedGrowth, long[] actual, List<String> expiringFeatures) {
+        int clipCounter = FIRST_FEATURE_COUNTER + CLIP;
+        boolean hasTrainedHistories = actual[clipCounter] > expectedGrowth[clipCounter];
+        long[] expected = new long[getHistoryOffset()];
+        Arrays.setAll(
+                expected,
+                counter -> expectedGrowth[counter]
+                        + (hasTrainedHistories ? expectedGrowth[getHistoryOffset() + counter] : 0));
         var mismatches = new ArrayList<String>();
-        for (int counter = 0; counter < getCounterCount(); counter++) {
+        for (int counter = 0; counter < expected.length; counter++) {
             boolean mayExpire = counter != DENSE_COUNTER && expiringFeatures.contains(getFeatureName(counter));
             if (actual[counter] > expected[counter] || (actual[counter] < expected[counter] && !mayExpire)) {
                 mismatches.add("The event count of %s grew by %d; expected %d"
@@ -83,6 +109,17 @@ public final class AuditSample {
 
     List<Row> getRows() {
         return rows;
+    }
+
+    private int getHistoryOffset() {
+        return FIRST_ROW_COUNTER + rows.size();
+    }
+
+    private void countRow(int feature, long id, long[] counters, int offset) {
+        int row = slots[feature][(int) id & SLOT_MASK];
+        if (row >= 0 && rows.get(row).id() == id) {
+            counters[offset + FIRST_ROW_COUNTER + row]++;
+        }
     }
 
     private String describeCounter(int counter) {

@@ -86,9 +86,9 @@ public final class Visibility {
         ScoreRequest.Builder request =
                 ScoreRequest.newBuilder().setMinToken(token).setMaxWaitMs((int) MAX_WAIT.toMillis());
         for (Topology.Feature feature : topology.getFeaturesList()) {
-Column.Builder column = Column.newBuilder().setFeature(feature.getName());
-request.addColumns(feature.getNumeric() ? column.addNumbers(0) : column.addIds(0));
-}
+            Column.Builder column = Column.newBuilder().setFeature(feature.getName());
+            request.addColumns(feature.getNumeric() ? column.addNumbers(0) : column.addIds(0));
+        }
         return connection
                 .getRows(replica, createEveryShardRequest(token, MAX_WAIT).build())
                 .thenCombine(

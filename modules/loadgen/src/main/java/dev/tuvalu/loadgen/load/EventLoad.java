@@ -54,11 +54,13 @@ final class EventLoad {
     }
 
     void startLoad(Pacer pacer) {
-        double maxThreadRate = Math.min(MAX_THREAD_BATCH_RATE, MAX_THREAD_EVENT_RATE / settings.batchSize());
+        double maxThreadRate = Math.min(
+                MAX_THREAD_BATCH_RATE, MAX_THREAD_EVENT_RATE / settings.schema().getEventCost() / settings.batchSize());
         pacer.startSchedule("events", batchRate, maxThreadRate, thread -> {
             TrafficGenerator generator = context.createGenerator("events-" + thread);
             EventBatch events = WorkloadRequests.createEventBatch();
-            return (index, dueNanos) -> startBatch(generator, events, index, dueNanos);
+            RequestFactory requests = context.createFactory("events-" + thread);
+            return (index, dueNanos) -> startBatch(generator, requests, events, index, dueNanos);
         });
     }
 
@@ -71,8 +73,12 @@ final class EventLoad {
         return warmupEventCount.sum();
     }
 
-    private void startBatch(TrafficGenerator generator, EventBatch events, long index, long dueNanos) {
-        if (pendingCalls.getCount() > Math.min(MAX_PENDING_BATCHES, MAX_PENDING_EVENTS / settings.batchSize())) {
+    private void startBatch(
+            TrafficGenerator generator, RequestFactory requests, EventBatch events, long index, long dueNanos) {
+        if (pendingCalls.getCount()
+                > Math.min(
+                        MAX_PENDING_BATCHES,
+                        MAX_PENDING_EVENTS / settings.schema().getEventCost() / settings.batchSize())) {
             latencies.recordFailure(dueNanos, LatencyRecorder.NOT_SENT);
             return;
         }
@@ -83,16 +89,19 @@ final class EventLoad {
             generator.addUniqueEvent(events);
             long probeUserId = events.getColumn(Population.USER)[0];
             tokenConsumer = token -> freshness.measureBatch(token, probeUserId);
-            tokenConsumer = tokenConsumer.andThen(nextSwipe.prepareSwipe(generator, probeUserId, dueNanos));
+            tokenConsumer = tokenConsumer.andThen(nextSwipe.prepareSwipe(generator, requests, probeUserId, dueNanos));
         }
         quality.addScoredEvents(events, settings.batchSize());
         generator.addEvents(events, settings.batchSize() - events.getSize());
-        ledger.countBatch(events);
+
         if (context.interval().getSecond(dueNanos) < 0) {
             warmupEventCount.add(events.getSize());
         }
         String batchId = settings.runId() + "-" + context.generatorIndex() + "-" + index;
-        sendBatch(WorkloadRequests.createEventsRequest(batchId, events), dueNanos, tokenConsumer);
+        SendEventsRequest batch = requests.createEventsRequest(batchId, events);
+        ledger.countBatch(events);
+        ledger.countHistories(batch);
+        sendBatch(batch, dueNanos, tokenConsumer);
     }
 
     private void sendBatch(SendEventsRequest batch, long dueNanos, Consumer<String> tokenConsumer) {

@@ -20,6 +20,15 @@ public record LoadContext(
                 settings.createPopulation(), settings.mix(), settings.createSeed(generatorIndex + "/" + streamName));
     }
 
+    /** The same for a factory. */
+    RequestFactory createFactory(String streamName) {
+        return settings.schema()
+                .createFactory(
+                        settings.createPopulation(),
+                        settings.createSeed(generatorIndex + "/requests/" + streamName),
+                        /* hasHistories= */ true);
+    }
+
     /** Returns the seconds from the start of the warm-up to {@code timeNanos}. */
     int getElapsedSeconds(long timeNanos) {
         return interval.getSecond(timeNanos) + settings.warmupSeconds();

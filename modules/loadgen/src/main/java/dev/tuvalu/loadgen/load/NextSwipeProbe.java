@@ -24,12 +24,12 @@ final class NextSwipeProbe {
     }
 
     /** Draws the user's candidates, and returns the action to take with the token of her batch. */
-    Consumer<String> prepareSwipe(TrafficGenerator generator, long userId, long dueNanos) {
+    Consumer<String> prepareSwipe(TrafficGenerator generator, RequestFactory requests, long userId, long dueNanos) {
         long[][] columns = ScoreLoad.allocateColumns(context.settings().candidates());
         ScoreLoad.fillColumns(generator, columns);
         columns[Population.USER][0] = userId;
         ScoreRequest.Builder request =
-                WorkloadRequests.createScoreRequest(columns).toBuilder().setMaxWaitMs((int) MAX_WAIT.toMillis());
+                requests.createRankingRequest(columns).toBuilder().setMaxWaitMs((int) MAX_WAIT.toMillis());
         return token -> pendingCalls.trackCall(
                 context.connection()
                         .scoreCandidates(request.setMinToken(token).build(), latencies.getAttemptCounter(dueNanos)),

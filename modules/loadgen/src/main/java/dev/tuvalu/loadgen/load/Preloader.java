@@ -38,6 +38,7 @@ public final class Preloader {
     private final long fromIndex;
     private final long toIndex;
     private final TrafficGenerator generator;
+    private final RequestFactory requests;
 
     public Preloader(ClusterConnection connection, BenchSettings settings, int generatorIndex) {
         this.connection = connection;
@@ -47,6 +48,7 @@ public final class Preloader {
         fromIndex = findShareStart(population.getPreloadEventCount(), generatorIndex);
         toIndex = findShareStart(population.getPreloadEventCount(), generatorIndex + 1);
         generator = new TrafficGenerator(population, settings.mix(), settings.seed() + fromIndex);
+        requests = settings.createPlainFactory(generatorIndex + "/preload");
     }
 
     /** Returns whether evenly spaced clips of this share, the last included, all have rows. */
@@ -123,8 +125,7 @@ public final class Preloader {
                 Calls.waitForResult(pendingBatches.remove());
             }
             pendingBatches.add(BatchSender.sendUntilAcknowledged(
-                    connection,
-                    WorkloadRequests.createEventsRequest(settings.runId() + "-" + phase + "-" + index, events)));
+                    connection, requests.createEventsRequest(settings.runId() + "-" + phase + "-" + index, events)));
         }
         pendingBatches.forEach(Calls::waitForResult);
     }

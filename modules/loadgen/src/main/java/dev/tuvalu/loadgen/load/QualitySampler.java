@@ -38,6 +38,7 @@ final class QualitySampler {
         pacer.startSchedule("quality", rate, MAX_THREAD_RATE, thread -> {
             TrafficGenerator generator = context.createGenerator("quality-" + thread);
             EventBatch events = WorkloadRequests.createEventBatch();
+            RequestFactory requests = context.createFactory("quality-" + thread);
             return (_, dueNanos) -> {
                 generator.setElapsedSeconds(context.getElapsedSeconds(dueNanos));
                 events.clear();
@@ -45,7 +46,7 @@ final class QualitySampler {
                 long[] ids = IntStream.range(0, Population.FEATURES.size())
                         .mapToLong(feature -> events.getColumn(feature)[0])
                         .toArray();
-                scoreEvent(new Event(ids, events.getLabels()[0] == 1), dueNanos);
+                scoreEvent(requests, new Event(ids, events.getLabels()[0] == 1), dueNanos);
             };
         });
     }
@@ -63,12 +64,12 @@ final class QualitySampler {
         return predictions.encodePredictions();
     }
 
-    private void scoreEvent(Event event, long dueNanos) {
+    private void scoreEvent(RequestFactory requests, Event event, long dueNanos) {
         long[] ids = event.ids();
         long[][] columns = Arrays.stream(ids).mapToObj(id -> new long[] {id}).toArray(long[][]::new);
         pendingCalls.trackCall(
                 context.connection()
-                        .scoreCandidates(WorkloadRequests.createScoreRequest(columns).toBuilder()
+                        .scoreCandidates(requests.createScoreRequest(columns).toBuilder()
                                 .setIncludePredictions(true)
                                 .build()),
                 (response, error) -> {

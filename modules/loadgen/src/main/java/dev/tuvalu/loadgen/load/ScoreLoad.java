@@ -13,6 +13,7 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.client.CallListener;
+import dev.tuvalu.core.data.Rankings;
 import dev.tuvalu.loadgen.connection.Calls;
 import dev.tuvalu.loadgen.connection.ClusterConnection;
 import dev.tuvalu.loadgen.report.LatencyRecorder;
@@ -40,6 +41,10 @@ final class ScoreLoad {
 
     private final LoadContext context;
     private final int candidateCount;
+
+    /** In candidates of the default schema. */
+    private final int requestCost;
+
     private final LatencyRecorder latencies;
     private final AtomicLongMap<String> countsByReplica = AtomicLongMap.create();
     private final PendingCalls pendingCalls = new PendingCalls();
@@ -47,19 +52,21 @@ final class ScoreLoad {
     ScoreLoad(LoadContext context) {
         this.context = context;
         candidateCount = context.settings().candidates();
+        requestCost = candidateCount * context.settings().schema().getCandidateCost();
         latencies = new LatencyRecorder(context.interval());
     }
 
     void startLoad(Pacer pacer) {
         double maxThreadRate = Math.min(
                 context.settings().failover() ? MAX_THREAD_REQUEST_RATE : MAX_THREAD_UNBATCHED_RATE,
-                MAX_THREAD_CANDIDATE_RATE / candidateCount);
+                MAX_THREAD_CANDIDATE_RATE / requestCost);
         var uniformShares = new TreeMap<>(context.settings().scoreUniformShares());
         pacer.startSchedule("scores", (double) context.settings().scoreRate(), maxThreadRate, thread -> {
             TrafficGenerator generator = context.createGenerator("scores-" + thread);
             long[][] columns = allocateColumns(candidateCount);
+            RequestFactory requests = context.createFactory("scores-" + thread);
             return (index, dueNanos) -> {
-                if (pendingCalls.getCount() > Math.min(MAX_PENDING_REQUESTS, MAX_PENDING_CANDIDATES / candidateCount)) {
+                if (pendingCalls.getCount() > Math.min(MAX_PENDING_REQUESTS, MAX_PENDING_CANDIDATES / requestCost)) {
                     latencies.recordFailure(dueNanos, LatencyRecorder.NOT_SENT);
                     return;
                 }
@@ -68,7 +75,7 @@ final class ScoreLoad {
                 Optional.ofNullable(uniformShares.floorEntry(second))
                         .ifPresent(entry -> generator.setUniformShare(entry.getValue()));
                 fillColumns(generator, columns);
-                startRequest(WorkloadRequests.createScoreRequest(columns), index, dueNanos);
+                startRequest(requests.createRankingRequest(columns), index, dueNanos);
             };
         });
     }
@@ -97,12 +104,13 @@ final class ScoreLoad {
     }
 
     private void startRequest(ScoreRequest request, long index, long dueNanos) {
+        int expectedCount = Rankings.countResults(request, candidateCount);
         pendingCalls.trackCall(
                 sendRequest(request, index, latencies.getAttemptCounter(dueNanos)), (response, error) -> {
                     if (error != null) {
                         latencies.recordFailure(
                                 dueNanos, Calls.getErrorCode(error).name());
-                    } else if (response.getScoresCount() != candidateCount) {
+                    } else if (response.getScoresCount() != expectedCount) {
                         latencies.recordFailure(dueNanos, ErrorCode.INTERNAL.name());
                     } else {
                         latencies.recordSuccess(dueNanos, System.nanoTime());

@@ -22,5 +22,5 @@ public record PartialReport(
         List<Long> actualGrowth,
         List<String> auditFailures,
         List<NodeUsage> nodes) {
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 5;
 }
