@@ -3,26 +3,28 @@
 import contextlib
 import os
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from checker.history import CheckerError
-from checker.local.cluster import read_cluster_access
 
 _PROGRAM = Path(__file__).with_name("ClientLoad.java")
 
 
 @contextlib.contextmanager
-def run_client_load(executable: Path, cluster_directory: Path) -> Iterator[None]:
+def run_client_load(
+    executable: Path, api_token_file: Path, seed_urls: list[str], java_options: Sequence[str] = ()
+) -> Iterator[None]:
     """Uses the client of the distribution whose bin/tuvalu is executable, and the JDK of JAVA_HOME."""
     command = [
         str(Path(os.environ["JAVA_HOME"], "bin", "java")),
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         f"--class-path={executable.resolve().parents[1]}/lib/*",
+        *java_options,
         str(_PROGRAM),
-        str(cluster_directory / "api-token"),
-        *read_cluster_access(cluster_directory).seed_urls,
+        str(api_token_file),
+        *seed_urls,
     ]
     with subprocess.Popen(command, stdin=subprocess.PIPE) as process:
         yield

@@ -84,7 +84,8 @@ def run_schedule(
         load = contextlib.ExitStack()
         try:
             if schedule.next_executable:
-                load.enter_context(run_client_load(cluster.executable, cluster.directory))
+                seed_urls = read_cluster_access(cluster.directory).seed_urls
+                load.enter_context(run_client_load(cluster.executable, cluster.directory / "api-token", seed_urls))
             if has_scorers:
                 retry_until_success(
                     lambda: all(_has_read_dormant_keys(cluster, name) for name in SCORER_NAMES),

@@ -7,9 +7,14 @@ import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.testkit.TestCertificate;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -21,7 +26,7 @@ class TlsIT {
     Path directory;
 
     @Test
-    void anEventReachesAReplicaWithTlsOnEveryConnection() throws IOException {
+    void anEventReachesAReplicaWithTlsOnEveryConnection() throws Exception {
         try (var cluster = TestCluster.startCluster(directory.resolve("cluster"), "--config", createTlsConfig());
                 TuvaluClient client = cluster.connectClient()) {
             var batch = new EventBatchBuilder(List.of("user", "clip", "author", "category"));
@@ -44,6 +49,19 @@ class TlsIT {
             status.assertSuccess();
             assertThat(status.output()).contains("4 of 4 storage nodes are writable");
             CommandResult.runTuvalu("status", url, apiToken).assertFailure("certification path");
+
+            SSLContext tls = SSLContext.getInstance("TLS");
+            tls.init(
+                    null,
+                    cluster.getLocalCluster().getEndpoint().trustManagers().getTrustManagers(),
+                    null);
+            URI probe = URI.create(cluster.getNode("storage-0").monitoringUrl() + "/healthz");
+            assertThat(probe).hasScheme("https");
+            try (HttpClient http = HttpClient.newBuilder().sslContext(tls).build()) {
+                assertThat(http.send(HttpRequest.newBuilder(probe).build(), BodyHandlers.discarding())
+                                .statusCode())
+                        .isEqualTo(200);
+            }
         }
     }
 

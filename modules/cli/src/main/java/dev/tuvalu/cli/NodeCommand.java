@@ -13,7 +13,6 @@ import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.core.security.TlsSettings;
 import dev.tuvalu.node.Configuration;
 import dev.tuvalu.node.NodeRuntime;
-import dev.tuvalu.node.OwnAddress;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -68,7 +67,7 @@ final class NodeCommand extends Subcommand {
 
     @Override
     public Integer call() throws InterruptedException {
-        OwnAddress.limitDnsCache();
+
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
         AutoCloseable node;
         try {

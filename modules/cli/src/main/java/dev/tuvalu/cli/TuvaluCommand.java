@@ -1,5 +1,6 @@
 package dev.tuvalu.cli;
 
+import java.security.Security;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -43,6 +44,10 @@ public final class TuvaluCommand {
     private TuvaluCommand() {}
 
     public static void main(String[] arguments) {
+        // The JVM reads these at its first lookup, which Log4j makes. It would keep a restarted peer's former address
+        // for 30 s.
+        Security.setProperty("networkaddress.cache.ttl", "2");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         // Reading the options of every subcommand would take a third of a short command's time.
         List<Class<?>> named = SUBCOMMANDS.stream()
                 .filter(type -> arguments.length > 0

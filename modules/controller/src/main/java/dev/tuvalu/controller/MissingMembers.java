@@ -54,11 +54,8 @@ final class MissingMembers {
      * ready, and the row capacity does not depend on it. The memory of a holder in a serving group counts toward that capacity.
      */
     private static boolean isReplaceable(Member replica, ClusterView view) {
-        boolean isPartitioned = !view.getPlacement()
-                .getRecord()
-                .getSettingsOrDefault("serving.copies", "0")
-                .equals("0");
-        return (replica.getScorer() || !isPartitioned)
+
+        return (replica.getScorer() || view.getServingCopies() == 0)
                 && view.listMembers(Role.REPLICA).stream()
                         .anyMatch(other -> other.getReady() && other.getScorer() == replica.getScorer());
     }

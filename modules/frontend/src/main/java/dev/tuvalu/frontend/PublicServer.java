@@ -101,7 +101,10 @@ public final class PublicServer implements AutoCloseable {
                 .build();
         grpcServices.updateHealth(false);
         var _ = ioThreads.scheduleWithFixedDelay(
-                () -> grpcServices.updateHealth(services.admin().isReady()), 0, HEALTH_INTERVAL_MILLIS, MILLISECONDS);
+                () -> grpcServices.updateHealth(services.admin().passesReadinessProbe()),
+                0,
+                HEALTH_INTERVAL_MILLIS,
+                MILLISECONDS);
         var _ = timer.scheduleWithFixedDelay(access::pollFile, TOKEN_RELOAD_SECONDS, TOKEN_RELOAD_SECONDS, SECONDS);
     }
 

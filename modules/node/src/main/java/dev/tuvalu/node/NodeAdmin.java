@@ -61,6 +61,7 @@ record NodeAdmin(
         HealthMonitor health,
         OverviewCollector overviews,
         BooleanSupplier readiness,
+        RestartGate gate,
         Supplier<StatusResponse.Builder> status,
         @Nullable ShardStore store,
         @Nullable TrainerNode trainer)
@@ -68,6 +69,11 @@ record NodeAdmin(
     @Override
     public boolean isReady() {
         return readiness.getAsBoolean();
+    }
+
+    @Override
+    public boolean passesReadinessProbe() {
+        return isReady() && gate.isOpen();
     }
 
     @Override

@@ -6,25 +6,18 @@ import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
 import java.net.UnknownHostException;
-import java.security.Security;
 import java.time.Duration;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Lets a node start before the DNS record of its {@code node.host} exists or is current, as in a StatefulSet. */
-public final class OwnAddress {
+final class OwnAddress {
     private static final Logger LOGGER = LoggerFactory.getLogger(OwnAddress.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
     private static final int ATTEMPTS_PER_LOG_LINE = 40;
 
     private OwnAddress() {}
-
-    /** Must precede the process's first lookup. The JVM would keep a peer's former address for 30 s, and a failed lookup for 10 s. */
-    public static void limitDnsCache() {
-        Security.setProperty("networkaddress.cache.ttl", "2");
-        Security.setProperty("networkaddress.cache.negative.ttl", "1");
-    }
 
     /** Blocks until {@code host} resolves, and with {@code mustBeLocal} to an address of this machine. Returns at once for a literal. */
     static void waitForResolution(String host, boolean mustBeLocal) {

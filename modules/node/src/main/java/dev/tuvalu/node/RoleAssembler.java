@@ -190,19 +190,19 @@ public final class RoleAssembler {
 
     private NodeAdmin joinCluster(MemberRole role) {
         var detector = new ProblemDetector(context, () -> role.status().get().build());
-        var membership = new MembershipClient(
-                unboundContext,
-                cluster,
-                self,
-                coordinators,
-                () -> detector.completeReport(role.report().get()));
+        var gate = new RestartGate(self, cluster);
+        var membership = new MembershipClient(unboundContext, cluster, self, coordinators, () -> {
+            NodeReport report = role.report().get();
+            gate.updateState(report.getLoadedShardsList());
+            return detector.completeReport(report);
+        });
         var gracefulShutdown = new GracefulShutdown(context.controlLoop(), membership);
         shutdown = gracefulShutdown;
         BooleanSupplier readiness =
                 () -> !gracefulShutdown.hasStarted() && role.readiness().getAsBoolean();
         var health = new HealthMonitor(cluster, () -> membership.getControllerError() + joinError);
         healthMonitor = health;
-        health.registerGauges(context.metrics(), self.getRole(), readiness);
+
         var overviews = new OverviewCollector(context, cluster, health);
         var admin = new NodeAdmin(
                 context,
@@ -212,9 +212,11 @@ public final class RoleAssembler {
                 health,
                 overviews,
                 readiness,
+                gate,
                 role.status(),
                 role.store(),
                 role.trainer());
+        health.registerGauges(context.metrics(), self.getRole(), admin::passesReadinessProbe);
         NodeSampler.registerHandler(context, admin::getStatus);
         startAfter(
                 FixedSettingsGuard.checkMember(

@@ -73,6 +73,11 @@ public final class ClusterView {
         return zones;
     }
 
+    /** Returns the value in effect of {@code serving.copies}, which is 0 while every replica holds every shard. */
+    public int getServingCopies() {
+        return Integer.parseInt(placement.getRecord().getSettingsOrDefault("serving.copies", "0"));
+    }
+
     public boolean isScorer(String name) {
         Member member = members.get(name);
         return member != null && member.getScorer();

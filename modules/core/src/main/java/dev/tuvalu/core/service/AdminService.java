@@ -26,6 +26,11 @@ import java.util.concurrent.CompletableFuture;
 public interface AdminService {
     boolean isReady();
 
+    /** Returns whether the node is ready and, after a restart, has restored the copies without which the next node cannot stop. */
+    default boolean passesReadinessProbe() {
+        return isReady();
+    }
+
     StatusResponse getStatus();
 
     Topology getTopology();

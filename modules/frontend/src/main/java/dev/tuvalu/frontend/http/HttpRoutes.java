@@ -161,7 +161,7 @@ public final class HttpRoutes {
                 .map(ClusterHealth.Reason::getCause)
                 .distinct()
                 .toList();
-        return admin.isReady()
+        return admin.passesReadinessProbe()
                 ? createOkResponse(",\"verdict\":\"%s\",\"causes\":%s"
                         .formatted(health.getVerdict(), Lists.transform(causes, cause -> '"' + cause + '"')))
                 : HttpResponses.createErrorResponse(
