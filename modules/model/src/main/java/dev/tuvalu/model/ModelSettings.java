@@ -1,5 +1,7 @@
 package dev.tuvalu.model;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.typesafe.config.Config;
@@ -40,7 +42,8 @@ public record ModelSettings(
             float memoryEvents,
             float maxMemoryEvents,
             float initialNorm,
-            boolean responsive) {
+            boolean responsive,
+            int trainedIds) {
         private static FeatureSettings fromConfig(Config config, String name) {
             Config feature = SchemaParser.getFeatureConfig(config, name);
             String ownPrefix = "features." + name + ".";
@@ -50,13 +53,16 @@ public record ModelSettings(
             String maxMemoryKey = selectKey(config, ownPrefix, "feature_defaults.", "max_memory_events");
             boolean hasFixedMemory = config.hasPath(ownPrefix + "memory_events") && !maxMemoryKey.startsWith(ownPrefix);
             float maxMemoryEvents = hasFixedMemory ? 0 : readFloat(config, maxMemoryKey, 0, 100_000);
+            int trainedIds = feature.getInt("trained_ids");
+            checkArgument(trainedIds >= 1, "%strained_ids is %s; expected at least 1", ownPrefix, trainedIds);
             return new FeatureSettings(
                     readFloat(config, selectKey(config, ownPrefix, sidePrefix, "bias_variance"), 0.01, 10),
                     readFloat(config, selectKey(config, ownPrefix, sidePrefix, "embedding_variance"), 0, 10),
                     memoryEvents,
                     Math.max(memoryEvents, maxMemoryEvents),
                     readFloat(config, selectKey(config, ownPrefix, "feature_defaults.", "initial_norm"), 0, 4),
-                    feature.getBoolean("responsive"));
+                    feature.getBoolean("responsive"),
+                    trainedIds);
         }
 
         private static String selectKey(Config config, String prefix, String fallbackPrefix, String key) {
@@ -89,6 +95,14 @@ public record ModelSettings(
                         && features.get(feature).responsive())
                 .findFirst()
                 .orElse(-1);
+    }
+
+    /** Returns how many row IDs at the end of a value get a gradient. */
+    public int getTrainedIdLimit(Schema schema, int feature) {
+        Schema.Feature definition = schema.getFeature(feature);
+        return definition.isList()
+                ? Math.min(definition.maxIds(), features.get(feature).trainedIds())
+                : definition.getMaxRowCount();
     }
 
     public float getEmbeddingDecay(int feature) {

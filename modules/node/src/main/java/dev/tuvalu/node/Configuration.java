@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Configuration {
 
     private static final ImmutableSet<String> FEATURE_KEYS = ImmutableSet.<String>builder()
-            .add("side", "type", "optional", "max_ids", "table", "id_type", "responsive")
+            .add("side", "type", "optional", "max_ids", "table", "id_type", "responsive", "trained_ids")
             .addAll(TableKeys.NAMES)
             .build();
 

@@ -54,7 +54,7 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, i
                     "model.features=[history,user,clip,tags,duration]",
                     "model.objectives=[watch,like,share]",
                     "objectives.watch={max_value=60,skip_below=20}",
-                    "features.history={side=request,table=clip,max_ids=6}",
+                    "features.history={side=request,table=clip,max_ids=6,trained_ids=4}",
                     "features.user.optional=true",
                     "features.tags={id_type=string,max_ids=3}",
                     "features.duration={type=number,optional=true}",

@@ -143,7 +143,7 @@ public final class SequentialEvaluator {
             rowGradients.clear();
             rowGradients.growTo(1);
             rowGradients.countEvent(0);
-            inputGradients.addRowGradients(feature, gradientIndexes, rowGradients);
+            inputGradients.addRowGradients(feature, gradientIndexes, 1, rowGradients);
             updateRow(feature, queuedKeys.getId(firstEntry + feature), queuedRows[firstEntry + feature]);
         }
     }

@@ -31,7 +31,6 @@ public final class InputBlock {
     // The arguments of RowConversion.poolRows.
     private final int[] ends = new int[BLOCK_SIZE];
     private final float[] factors = new float[BLOCK_SIZE];
-    private final float[] shares = new float[2 * BLOCK_SIZE];
     private int[] terms = new int[0];
 
     public InputBlock(Schema schema, ModelSettings settings) {
@@ -66,12 +65,10 @@ public final class InputBlock {
         if (terms.length < 2 * idCount) {
             terms = new int[4 * idCount];
         }
-        if (isNumeric) {
-            rowIndexes.writeShares(feature, first, count, shares);
-        }
         for (int index = 0; index < idCount; index++) {
             terms[2 * index] = indexes[start + index];
-            terms[2 * index + 1] = Float.floatToRawIntBits(isNumeric ? shares[index] : 1);
+            terms[2 * index + 1] =
+                    Float.floatToRawIntBits(isNumeric ? rowIndexes.getNumberShare(feature, start + index) : 1);
         }
         conversion.poolRows(rows, terms, ends, factors, embeddings[position], count);
     }

@@ -29,7 +29,6 @@ public final class InputGradients {
     /** By event and objective, the first and the second derivative of the loss. */
     private final float[] logitDerivatives;
 
-    private float[] shares = new float[BLOCK_SIZE];
     private int firstEvent;
     private int eventCount;
 
@@ -44,8 +43,12 @@ public final class InputGradients {
         Arrays.setAll(partialCurvatures, _ -> Matrix.allocateBlock(MAX_LANES).repeatFirstChunk());
     }
 
-    /** Adds one feature's gradients to the rows of the block's events. It does not count the events. */
-    public void addRowGradients(int feature, RowIndexes rowIndexes, RowGradients target) {
+    /**
+     * Adds one feature's gradients to the rows of the block's events. It does not count the events.
+     *
+     * @param trainedIdLimit the last this many IDs of a longer list share its whole gradient
+     */
+    public void addRowGradients(int feature, RowIndexes rowIndexes, int trainedIdLimit, RowGradients target) {
         int position = order.getPosition(feature);
         Matrix embeddingGradients = gradients.skipColumns(position * shape.getPaddedDimension());
         float[] biasScales = networkWeights.packed.biasScales[position].values();
@@ -53,16 +56,17 @@ public final class InputGradients {
         int[] indexes = rowIndexes.getIndexes();
         int start = rowIndexes.getStart(feature, firstEvent);
         int idCount = rowIndexes.getStart(feature, firstEvent + eventCount) - start;
-        if (idCount > shares.length) {
-            shares = new float[2 * idCount];
+        if (idCount <= eventCount * trainedIdLimit) {
+            target.prefetchRows(indexes, start, idCount);
         }
-        rowIndexes.writeShares(feature, firstEvent, eventCount, shares);
-        target.prefetchRows(indexes, start, idCount);
         BlockMath.sumRows(partialCurvatures[position], curvatures, eventCount);
-        int index = start;
+        int end = start;
         for (int event = 0; event != eventCount; event++) {
-            for (int end = rowIndexes.getStart(feature, firstEvent + event + 1); index != end; index++) {
-                float share = shares[index - start];
+            int eventStart = end;
+            end = rowIndexes.getStart(feature, firstEvent + event + 1);
+            boolean isSampled = end - eventStart > trainedIdLimit;
+            for (int index = isSampled ? end - trainedIdLimit : eventStart; index != end; index++) {
+                float share = isSampled ? 1f / trainedIdLimit : rowIndexes.getShare(feature, firstEvent + event, index);
                 target.addEmbeddingGradient(
                         indexes[index],
                         share,

@@ -40,6 +40,9 @@ public final class TrainingBatch {
     private final Schema schema;
     private final int featureCount;
 
+    /** By feature; see {@link ModelSettings#getTrainedIdLimit}. */
+    private final int[] trainedIdLimits;
+
     /** Whether one event can name a row several times, or with a share below 1. */
     private final boolean canRepeatRows;
 
@@ -61,7 +64,6 @@ public final class TrainingBatch {
     private final float[][] probabilities;
 
     private int[] latestEventOfRow = new int[0];
-    private float[] shares = new float[0];
     private boolean isWeighted;
     private int denseStride = 1;
     private ByteString embeddingSeeds = ByteString.EMPTY;
@@ -79,7 +81,10 @@ public final class TrainingBatch {
         rowGradients = new RowGradients(schema);
         rows = new RowBatch(schema);
         initialRow = new short[rows.getRowLength() + RowBatch.PADDING_WEIGHTS];
-        batchKeys = new BatchKeys(schema);
+        trainedIdLimits = IntStream.range(0, featureCount)
+                .map(feature -> settings.getTrainedIdLimit(schema, feature))
+                .toArray();
+        batchKeys = new BatchKeys(schema, trainedIdLimits);
         keys = batchKeys.getKeys();
         rowIndexes = batchKeys.getRowIndexes();
         swipeCollector = new SwipeCollector(schema, settings);
@@ -141,8 +146,10 @@ public final class TrainingBatch {
         optimizer.setEmbeddingSeeds(embeddingSeeds);
         denseGradient.clear();
         isWeighted = backward.normalizeWeights(network, labels) || canRepeatRows;
-        rowGradients.clear();
         rowGradients.growTo(keys.getSize());
+        for (int shard = 0; shard < schema.shardCount(); shard++) {
+            rowGradients.clearRows(getShardStart(shard), batchKeys.getTrainedEnd(shard));
+        }
         countEvents();
         // Late labels must be sampled at the rate of the earlier events whose gradients they correct.
         if (2 * labels.countLateEvents() <= labels.getSize()) {
@@ -164,12 +171,12 @@ public final class TrainingBatch {
                 backward.addDenseGradient(network, count);
             }
             for (int feature = 0; feature < featureCount; feature++) {
-                inputGradients.addRowGradients(feature, rowIndexes, rowGradients);
+                inputGradients.addRowGradients(feature, rowIndexes, trainedIdLimits[feature], rowGradients);
             }
         }
     }
 
-    /** Returns the input of {@link GradientAccumulator#addGradients}; it is empty when the shard has no keys. */
+    /** Returns the input of {@link GradientAccumulator#addGradients}; it is empty when the shard has no trained keys. */
     public ByteString encodeGradients(int shard) {
         return GradientCodec.encodeRows(
                 keys,
@@ -179,7 +186,7 @@ public final class TrainingBatch {
                 embeddingSeeds,
                 isWeighted,
                 getShardStart(shard),
-                getShardStart(shard + 1));
+                batchKeys.getTrainedEnd(shard));
     }
 
     /** Returns an input of {@link dev.tuvalu.model.dense.DenseOptimizer}; it is empty when the batch has no events. */
@@ -191,7 +198,7 @@ public final class TrainingBatch {
         recorder.recordPredictions(probabilities, labels);
     }
 
-    /** Counts each event once for each distinct row that it names. */
+    /** Counts each event once for each distinct row that it trains. */
     private void countEvents() {
         int[] indexes = rowIndexes.getIndexes();
         if (!canRepeatRows) {
@@ -207,7 +214,7 @@ public final class TrainingBatch {
         for (int event = 0; event < labels.getSize(); event++) {
             for (int feature = 0; feature < featureCount; feature++) {
                 int end = rowIndexes.getStart(feature, event + 1);
-                for (int index = rowIndexes.getStart(feature, event); index != end; index++) {
+                for (int index = getTrainedStart(feature, event); index != end; index++) {
                     if (latestEventOfRow[indexes[index]] != event) {
                         latestEventOfRow[indexes[index]] = event;
                         rowGradients.countEvent(indexes[index]);
@@ -220,22 +227,23 @@ public final class TrainingBatch {
     private void initializeAbsentRows(int feature, int first, int count) {
         int[] indexes = rowIndexes.getIndexes();
         boolean[] presence = rows.getPresence();
-        int end = rowIndexes.getStart(feature, first + count);
-        int start = rowIndexes.getStart(feature, first);
-        if (shares.length < end - start) {
-            shares = new float[2 * (end - start)];
-        }
-        rowIndexes.writeShares(feature, first, count, shares);
-        int event = first;
-        for (int index = start; index < end; index++) {
-            int row = indexes[index];
-            if (!presence[row]) {
-                while (rowIndexes.getStart(feature, event + 1) <= index) {
-                    event++;
+        for (int event = first; event < first + count; event++) {
+            int end = rowIndexes.getStart(feature, event + 1);
+            for (int index = getTrainedStart(feature, event); index != end; index++) {
+                int row = indexes[index];
+                if (!presence[row]) {
+                    optimizer.initializeRow(keys.getFeature(row), keys.getId(row), initialRow, 0);
+                    block.replaceAbsentEmbedding(
+                            event - first, feature, initialRow, rowIndexes.getShare(feature, event, index));
                 }
-                optimizer.initializeRow(keys.getFeature(row), keys.getId(row), initialRow, 0);
-                block.replaceAbsentEmbedding(event - first, feature, initialRow, shares[index - start]);
             }
         }
+    }
+
+    /** Returns the offset of an event's first row index that gets a gradient. */
+    private int getTrainedStart(int feature, int event) {
+        return Math.max(
+                rowIndexes.getStart(feature, event),
+                rowIndexes.getStart(feature, event + 1) - trainedIdLimits[feature]);
     }
 }

@@ -67,9 +67,13 @@ public final class RowGradients {
     }
 
     public void clear() {
-        Arrays.fill(values, 0, rowCount * valueCount, 0);
-        Arrays.fill(eventCounts, 0, rowCount, 0);
+        clearRows(0, rowCount);
         rowCount = 0;
+    }
+
+    public void clearRows(int fromRow, int toRow) {
+        Arrays.fill(values, fromRow * valueCount, toRow * valueCount, 0);
+        Arrays.fill(eventCounts, fromRow, toRow, 0);
     }
 
     public void countEvent(int row) {

@@ -1,5 +1,7 @@
 package dev.tuvalu.model.row;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -66,30 +68,18 @@ public final class RowIndexes {
     }
 
     /**
-     * Writes the <i>shares</i> of the rows of {@code count} events from index 0 on. An event's input is the sum of its rows, each
+     * Returns the <i>share</i> of the row at {@code offset} in {@link #getIndexes}, which belongs to {@code event}. An event's input is the sum of its rows, each
      * multiplied by its share: 1 over the length of a list, or a number's weight of interpolation.
      */
-    public void writeShares(int feature, int first, int count, float[] shares) {
-        int start = getStart(feature, first);
-        NumberRows rows = numberRows[feature];
-        if (rows != null) {
-            System.arraycopy(
-                    rows.getShares(),
-                    start - featureOffsets[feature],
-                    shares,
-                    0,
-                    getStart(feature, first + count) - start);
-            return;
-        }
-        if (hasOneIdPerEvent(feature)) {
-            Arrays.fill(shares, 0, count, 1);
-            return;
-        }
-        for (int event = first; event < first + count; event++) {
-            int from = getStart(feature, event) - start;
-            int to = getStart(feature, event + 1) - start;
-            Arrays.fill(shares, from, to, 1f / (to - from));
-        }
+    public float getShare(int feature, int event, int offset) {
+        return isNumeric(feature)
+                ? getNumberShare(feature, offset)
+                : 1f / (getStart(feature, event + 1) - getStart(feature, event));
+    }
+
+    /** Like {@link #getShare}, for a numeric feature. */
+    public float getNumberShare(int feature, int offset) {
+        return requireNonNull(numberRows[feature]).getShares()[offset - featureOffsets[feature]];
     }
 
     public boolean isNumeric(int feature) {

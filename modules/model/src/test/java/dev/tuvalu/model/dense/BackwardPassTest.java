@@ -87,7 +87,8 @@ class BackwardPassTest {
             InputGradients gradients = backward.propagateErrors(network, probabilities, labels, first, count);
             backward.addDenseGradient(network, count);
             for (int feature = 0; feature < model.schema().getFeatureCount(); feature++) {
-                gradients.addRowGradients(feature, rowIndexes, rowGradients);
+                gradients.addRowGradients(
+                        feature, rowIndexes, model.settings().getTrainedIdLimit(model.schema(), feature), rowGradients);
             }
         }
     }

@@ -48,6 +48,15 @@ class FeatureQualityTest {
     }
 
     @Test
+    void trainingTheEndOfAHistoryKeepsItsGain() {
+        List<NamedEvent> events = feeds.generateFeed(200_000);
+        String overrides = addFeatures("history");
+
+        assertThat(NamedEvent.computeAuc(overrides + "\nfeatures.history.trained_ids = 4", events))
+                .isGreaterThan(NamedEvent.computeAuc(overrides, events) - 0.002);
+    }
+
+    @Test
     void relatedObjectivesAreCloseToSeparateModels() {
         assertCloseToSeparateModels(addFeatures("hour, tags, history"), feeds.generateFeed(200_000));
     }

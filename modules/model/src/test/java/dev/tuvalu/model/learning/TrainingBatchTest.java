@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TrainingBatchTest {
     private record Key(int feature, long id) {}
@@ -85,13 +87,14 @@ class TrainingBatchTest {
         assertThat(Arrays.copyOf(fromPushes, SCHEMA.dimension())).doesNotContain(0f);
     }
 
-    @Test
-    void countsEventOnceForEachDistinctRowOfListsAndSharedTables() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 512})
+    void countsEventOnceForEachDistinctTrainedRowOfListsAndSharedTables(int trainedIds) {
         Config config = TestTrainer.parseConfig("""
                 cluster.shards = 1
                 model.features = [user, clip, history]
-                features { user.optional = true, history { table = clip, max_ids = 4 } }
-                """);
+                features { user.optional = true, history { table = clip, max_ids = 4, trained_ids = %d } }
+                """.formatted(trainedIds));
         Schema schema = Schema.fromConfig(config);
         ModelSettings settings = ModelSettings.fromConfig(config);
         var events = new EventBatch(schema);
@@ -116,8 +119,13 @@ class TrainingBatchTest {
             actual.put(
                     new Key(sums.getKeys().getFeature(index), sums.getKeys().getId(index)), sums.getEventCount(index));
         }
-        assertThat(actual)
-                .isEqualTo(Map.of(new Key(0, 7), 25, new Key(1, 7), 100, new Key(1, 8), 50, new Key(1, 9), 50));
+        var expected =
+                new HashMap<>(Map.of(new Key(0, 7), 25, new Key(1, 7), 100, new Key(1, 8), 50, new Key(1, 9), 50));
+        if (trainedIds == 1) {
+            expected.remove(new Key(1, 8));
+        }
+        assertThat(actual).isEqualTo(expected);
+        assertThat(listBatch.getKeys().getSize()).isEqualTo(4);
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,18 +56,17 @@ class NumberKnotsTest {
         long[] numbers = DoubleStream.of(9, 7, -0.5)
                 .mapToLong(NumericValues::encodeNumber)
                 .toArray();
-        var shares = new float[5];
 
         rowIndexes.addNumbers(0, numbers, new int[] {0, 1, 1, 2, 3}, 4, id -> {
             rowIds.add(id);
             return rowIds.size() - 1;
         });
-        rowIndexes.writeShares(0, 0, 4, shares);
 
         assertThat(rowIds).containsExactly(3L, 4L, 0L, 2001L);
         assertThat(Arrays.copyOf(rowIndexes.getIndexes(), rowIndexes.getSize())).containsExactly(0, 1, 0, 2, 3);
         assertThat(rowIndexes.getStart(0, 1)).isEqualTo(rowIndexes.getStart(0, 2));
-        assertThat(shares).containsExactly(0.75f, 0.25f, 1, 0.5f, 0.5f);
+        assertThat(IntStream.range(0, 5).mapToObj(offset -> rowIndexes.getNumberShare(0, offset)))
+                .containsExactly(0.75f, 0.25f, 1f, 0.5f, 0.5f);
     }
 
     private static double computeValue(int knot) {

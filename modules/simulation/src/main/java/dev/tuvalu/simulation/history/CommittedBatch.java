@@ -5,6 +5,7 @@ import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.row.NumberKnots;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -22,15 +23,15 @@ public record CommittedBatch(
         return !stored.getSource().getName().isEmpty();
     }
 
-    /** Returns the distinct rows of each event, one event after the other. */
-    public List<RowKey> listEventKeys(Schema schema) {
+    /** Returns the distinct rows that each event trains, one event after the other. */
+    public List<RowKey> listEventKeys(Schema schema, ModelSettings settings) {
         var keys = new ArrayList<RowKey>();
         for (int event = 0; event < events.getSize(); event++) {
             var eventKeys = new LinkedHashSet<RowKey>();
             for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
-                for (int index = events.getIdStart(feature, event);
-                        index < events.getIdStart(feature, event + 1);
-                        index++) {
+                int end = events.getIdStart(feature, event + 1);
+                int limit = settings.features().get(feature).trainedIds();
+                for (int index = Math.max(events.getIdStart(feature, event), end - limit); index < end; index++) {
                     eventKeys.addAll(listValueKeys(schema.getFeature(feature), events.getColumn(feature)[index]));
                 }
             }

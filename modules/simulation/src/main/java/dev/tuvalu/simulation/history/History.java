@@ -9,6 +9,7 @@ import dev.tuvalu.api.v1.SnapshotPartRequest;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.storage.StoredMessages;
+import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.ShardReplay;
 import dev.tuvalu.shard.proto.DenseTrainingState;
@@ -25,6 +26,7 @@ import java.util.function.LongSupplier;
 public final class History {
     private final Config config;
     private final Schema schema;
+    private final ModelSettings modelSettings;
     private final TableLayout layout;
     private final LongSupplier clockNanos;
     private final EventHistory events;
@@ -40,6 +42,7 @@ public final class History {
     public History(Config config, LongSupplier clockNanos) {
         this.config = config;
         this.schema = Schema.fromConfig(config);
+        this.modelSettings = ModelSettings.fromConfig(config);
         this.clockNanos = clockNanos;
         this.events = new EventHistory(schema);
         this.coverage = new PairCoverage(clockNanos);
@@ -48,7 +51,7 @@ public final class History {
         for (int shard = 0; shard <= schema.getDenseShard(); shard++) {
             RowHistory rows = shard == schema.getDenseShard()
                     ? null
-                    : new RowHistory(schema, shard, ShardTable.createEmpty(layout, memory));
+                    : new RowHistory(schema, modelSettings, shard, ShardTable.createEmpty(layout, memory));
             shards.add(new ShardHistory(shard, schema, rows));
         }
     }
@@ -81,6 +84,10 @@ public final class History {
         if (rowCapacity > 0) {
             minRowCapacity = Math.min(minRowCapacity, rowCapacity);
         }
+    }
+
+    public ModelSettings getModelSettings() {
+        return modelSettings;
     }
 
     public Schema getSchema() {

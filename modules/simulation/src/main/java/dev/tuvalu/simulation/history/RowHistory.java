@@ -11,6 +11,7 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.DormantChanges;
+import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.simulation.history.CommittedStep.RowChange;
 import dev.tuvalu.table.RowReader;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The reference copy of one sparse shard, with the value of each row at every version. */
 final class RowHistory {
     private final Schema schema;
+    private final ModelSettings settings;
     private final int shard;
     private final ShardTable table;
     private final DormantHistory dormant;
@@ -38,8 +40,9 @@ final class RowHistory {
     private final Map<RowKey, NavigableMap<Long, RowValue>> valuesByKey = new HashMap<>();
     private final Set<RowKey> presentKeys = new LinkedHashSet<>();
 
-    RowHistory(Schema schema, int shard, ShardTable table) {
+    RowHistory(Schema schema, ModelSettings settings, int shard, ShardTable table) {
         this.schema = schema;
+        this.settings = settings;
         this.shard = shard;
         this.table = table;
         this.dormant = new DormantHistory(table.getLayout());
@@ -132,7 +135,7 @@ final class RowHistory {
     private Map<RowKey, Integer> countEvents(List<CommittedBatch> batches) {
         var eventCounts = new LinkedHashMap<RowKey, Integer>();
         for (CommittedBatch batch : batches) {
-            for (RowKey key : batch.listEventKeys(schema)) {
+            for (RowKey key : batch.listEventKeys(schema, settings)) {
                 if (key.selectShard(schema) == shard) {
                     eventCounts.merge(key, 1, Integer::sum);
                 }

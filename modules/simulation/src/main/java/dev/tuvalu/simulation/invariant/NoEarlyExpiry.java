@@ -74,7 +74,7 @@ final class NoEarlyExpiry implements Invariant {
             IntStream.range(0, history.getSchema().shardCount())
                     .forEach(shard -> pendingOperationsByShard.put(shard, batch));
         }
-        for (RowKey key : batch.listEventKeys(history.getSchema())) {
+        for (RowKey key : batch.listEventKeys(history.getSchema(), history.getModelSettings())) {
             loggedNanosByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(history.getNanos());
         }
     }
