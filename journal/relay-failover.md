@@ -54,6 +54,15 @@ The comparison now runs a timer every 10 ms, and starts again when one is over 2
 head is up to 500 ms away. Without the limit, a busy replica could stay behind a slow relay for good. `ShardFollowerTest` covers a throttled follower; the gain
 in a preload was not measured.
 
+## A hedge during the comparison
+
+The 50 ms of the comparison protect the tree from needless changes, but the follower need not be stale meanwhile. It now polls the first source that is ahead for the steps
+themselves, and skips them when its stream delivers them. The comparison uses the stream's version, so streams change as before. In `RackFailureTest`, one paused relay
+delays visibility on the others to 45 ms; the earlier paused racks had 95. No run on many machines has measured it.
+
+A hedge doubles what a replica receives, so it lasts at most 150 ms, and none starts after a change that has not helped. The deadline of 40 ms remains: a shorter one
+would also expire at every slow commit, with six calls from each replica. Two permanent parents would remove it, at twice the relay's bytes, and were not built.
+
 ## Not changed
 
 The owner still throttles when over a quarter of its replicas are far behind, which ten of 60 are not. [fan-out.md](fan-out.md) has the preload that failed with
