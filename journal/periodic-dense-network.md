@@ -42,7 +42,7 @@ The table has the AUC of `tuvalu evaluate` on KuaiRand with 12 features, in a bu
 The last two rows only show that a long delay is stable: at that rate the rows pay for a network every few ticks. With the default keys, the rate and the workers' windows limit N to
 about 28. `tuvalu evaluate` does not model the deferral.
 
-Not done: a worker still pushes a whole dense gradient per batch, and pulls the whole network unless its trainer has a copy.
+A pull names the hash of the worker's network, and the response omits an unchanged one. Not done: a worker still pushes a whole dense gradient per batch.
 
 ## Batches by their actual IDs
 

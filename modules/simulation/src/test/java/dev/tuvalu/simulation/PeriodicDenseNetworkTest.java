@@ -6,14 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.Token;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.shard.ShardMethods;
 import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.simulation.history.ShardHistory;
+import java.util.ArrayList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PeriodicDenseNetworkTest {
-    private final Scenario scenario =
-            Scenario.startBusy(ClusterSpec.DEFAULT.withOverrides("trainer.dense_rate=1KiB", "model.hidden_units=256"));
+    private final Scenario scenario = Scenario.startBusy(new ClusterSpec(2, 4, 3, ClusterSpec.DEFAULT.overrides())
+            .withOverrides("cluster.partitions=4", "trainer.dense_rate=1KiB", "model.hidden_units=256"));
     private final History history = scenario.cluster.getHistory();
     private final ShardHistory denseShard = history.getShard(history.getSchema().getDenseShard());
 
@@ -30,6 +32,22 @@ class PeriodicDenseNetworkTest {
                         .distinct()
                         .count())
                 .isBetween(3L, 10L);
+    }
+
+    @Test
+    void pullsCarryOnlyANetworkThatHasChanged() {
+        var pullSizes = new ArrayList<Integer>();
+        scenario.network.setMessageListener((_, _, methodName, sizeBytes) -> {
+            if (methodName.contains(ShardMethods.READ_ROWS.name())) {
+                pullSizes.add(sizeBytes);
+            }
+        });
+
+        scenario.simulator.runFor(ofSeconds(2));
+
+        int networkBytes = history.getEncodedNetwork(Long.MAX_VALUE).size();
+        assertThat(pullSizes).hasSizeGreaterThan(500);
+        assertThat(pullSizes).filteredOn(sizeBytes -> sizeBytes > networkBytes).hasSizeBetween(2, 20);
     }
 
     @Test

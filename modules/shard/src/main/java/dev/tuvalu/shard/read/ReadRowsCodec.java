@@ -54,7 +54,19 @@ final class ReadRowsCodec {
         if (read.findUserShard() >= 0 && shards.get(read.findUserShard())) {
             request.setUserHash(read.getUserHash());
         }
+        // Only a worker's read is quantized, and can have a network before its dense shard is read.
+        if (read.getOptions().quantized()
+                && read.hasDecodedNetwork()
+                && shards.get(read.getSelectedShards().length() - 1)) {
+            request.setHeldNetworkHash(read.getEncodedNetwork().hashCode());
+        }
         return request.build();
+    }
+
+    static ReadRowsResponse.Builder omitHeldNetwork(ReadRowsRequest request, ReadRowsResponse.Builder response) {
+        return request.hasHeldNetworkHash() && response.getDenseNetwork().hashCode() == request.getHeldNetworkHash()
+                ? response.clearDenseNetwork()
+                : response;
     }
 
     static void decodeRequest(ReadRowsRequest request, RowRead read, int denseShard, long nowNanos) {

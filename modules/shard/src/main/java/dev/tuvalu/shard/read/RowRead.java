@@ -100,6 +100,13 @@ public final class RowRead {
         network = null;
     }
 
+    /** Starts a worker's read, for which a peer omits the dense network if it is that of the previous one. */
+    public void beginPull(long nowNanos) {
+        DenseNetwork heldNetwork = network;
+        begin(ReadOptions.QUANTIZED, /* withDenseNetwork= */ true, nowNanos);
+        network = heldNetwork;
+    }
+
     /** Makes a read that has begun also read the demotions of the user whose key, one of this read's, has {@code hash}. */
     public void requestDemotions(long hash) {
         userHash = OptionalLong.of(hash);
@@ -188,6 +195,10 @@ public final class RowRead {
 
     RowQuantizer getQuantizer() {
         return quantizer;
+    }
+
+    boolean hasDecodedNetwork() {
+        return network != null;
     }
 
     ByteString getEncodedNetwork() {

@@ -48,7 +48,7 @@ public final class RowServer {
         var result = new CompletableFuture<ReadRowsResponse>();
         Runnable respond = () -> {
             boolean hasLaggingCopy = read.getPendingShards().stream().anyMatch(reader::hasLaggingCopy);
-            result.complete(ReadRowsCodec.encodeResponse(read, denseShard)
+            result.complete(ReadRowsCodec.omitHeldNetwork(request, ReadRowsCodec.encodeResponse(read, denseShard))
                     .setHasLaggingCopy(hasLaggingCopy)
                     .build());
             pool.releaseRead(read);

@@ -16,7 +16,6 @@ import dev.tuvalu.model.learning.TrainingBatch;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.read.MemoryRowReader;
 import dev.tuvalu.shard.read.PeerRowReader;
-import dev.tuvalu.shard.read.ReadOptions;
 import dev.tuvalu.shard.read.RowRead;
 import dev.tuvalu.trainer.TrainerContext;
 import dev.tuvalu.trainer.worker.BatchTicker.Queued;
@@ -190,7 +189,7 @@ final class BatchPipeline {
         if (events.getSize() == 0) {
             batch.range = range;
         } else {
-            batch.read.begin(ReadOptions.QUANTIZED, true, startNanos);
+            batch.read.beginPull(startNanos);
             // In a task of its own, so that a backlog's pushes leave between its batches.
             scope.execute(() -> pullRows(batch, range));
         }
