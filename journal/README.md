@@ -62,6 +62,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Streams, a common tick, and work beside the commits](common-tick.md)
 - [A periodic dense network, and batches by their actual IDs](periodic-dense-network.md)
 - [Training past a stalled shard](stalled-shard.md)
+- [A late trainer was ready without a standby](late-trainer.md)
 - [The internal transport](transport.md)
 - [The public server](public-server.md)
 - [Overload and the memory of the public port](overload.md)

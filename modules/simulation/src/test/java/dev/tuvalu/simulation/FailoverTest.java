@@ -63,6 +63,25 @@ class FailoverTest {
         assertThat(failures).isEmpty();
     }
 
+    @Test
+    void secondTrainerIsReadyOnlyWithAStandbyOfEveryShard() {
+        var scenario = Scenario.startWithTraffic(
+                new ClusterSpec(2, 2, 3, ClusterSpec.DEFAULT.overrides()).withOverrides("controller.replica_grace=2s"));
+        SimulatedNode late = scenario.cluster.getNode("trainer-1");
+        late.getProcess().crash();
+        scenario.cluster.runUntil(
+                "no shard has a standby",
+                () -> scenario.cluster.getView().getPlacement().getShardsList().stream()
+                        .allMatch(shard -> shard.getStandbysCount() == 0),
+                Scenario.TIMEOUT);
+
+        late.getProcess().restart();
+        scenario.cluster.runUntil(
+                "the trainer is ready", () -> late.getAdmin().getStatus().getReady(), Scenario.TIMEOUT);
+
+        assertThat(late.getAdmin().getStatus().getShardsList()).hasSize(4);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"ingest-0", "trainer-0"})
     void writerWithoutStorageLosesItsWork(String nodeName) {

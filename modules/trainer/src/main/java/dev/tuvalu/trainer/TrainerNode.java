@@ -4,6 +4,7 @@ import dev.tuvalu.api.v1.PartitionStatus;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
+import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.ShardAssignment;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -95,7 +96,9 @@ public final class TrainerNode {
     /** Returns whether every shard has a loaded owner, and this node's copies are complete and, if owned, written. */
     public boolean isReady() {
         ClusterView view = context.cluster().getView();
-        return view.findMember(node.name()) != null
+        Member member = view.findMember(node.name());
+        return member != null
+                && !member.getAwaitsStandby()
                 && view.getPlacement().getShardsList().stream()
                         .allMatch(shard -> shard.getLoadedList().contains(shard.getOwner()))
                 && IntStream.rangeClosed(0, node.schema().getDenseShard()).allMatch(reader::hasFloor)

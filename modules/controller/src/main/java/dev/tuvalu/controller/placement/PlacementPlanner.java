@@ -58,17 +58,6 @@ public record PlacementPlanner(ControllerSettings settings, int shardCount, int 
                 .setReplicaShardBytes(settings.servingCopies() > 0 ? memory.shardBytes() : 0)
                 .setActiveRowLimit(replicas.findActiveRowLimit())
                 .setCapacityError(replicas.getCapacityError());
-        for (LiveNode node : observation.nodes()) {
-            // A stall makes only a node with work slow.
-            boolean lacksStorage =
-                    node.isStorageStalled(settings.failureTimeout()) && !view.isWriterOrWorker(node.getName());
-            placement.addMembers(node.getMember().toBuilder()
-                    .setReady(node.getReport().getReady() && !lacksStorage)
-                    .setLacksStorage(lacksStorage)
-                    .setSlow(node.isSlow())
-                    .setDrained(node.getMember().getDraining() && view.hasFinishedDrain(node.getName()))
-                    .setServingGroup(replicas.getServingGroup(node.getName())));
-        }
         // The pool omits live trainers while they are joining after an outage.
         Set<String> expectedNames = new HashSet<>(observation.reserved());
         observation.listNodes(Role.TRAINER).stream()
@@ -76,6 +65,18 @@ public record PlacementPlanner(ControllerSettings settings, int shardCount, int 
                 .forEach(trainer -> expectedNames.add(trainer.getName()));
         ShardPlanner.Result shardResult = ShardPlanner.assignShards(shards, trainers, expectedNames);
         placement.setStandbyError(shardResult.standbyError());
+        for (LiveNode node : observation.nodes()) {
+            // A stall makes only a node with work slow.
+            boolean lacksStorage =
+                    node.isStorageStalled(settings.failureTimeout()) && !view.isWriterOrWorker(node.getName());
+            placement.addMembers(node.getMember().toBuilder()
+                    .setReady(node.getReport().getReady() && !lacksStorage)
+                    .setAwaitsStandby(shardResult.awaitedNames().contains(node.getName()))
+                    .setLacksStorage(lacksStorage)
+                    .setSlow(node.isSlow())
+                    .setDrained(node.getMember().getDraining() && view.hasFinishedDrain(node.getName()))
+                    .setServingGroup(replicas.getServingGroup(node.getName())));
+        }
         for (int shard = 0; shard <= shardCount; shard++) {
             ShardAssignment assignment = shards.get(shard);
             ShardReplicas shardReplicas = replicas.assignShard(shard, assignment);

@@ -1,5 +1,7 @@
 package dev.tuvalu.controller.placement;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tuvalu.controller.membership.LiveNode;
@@ -33,8 +35,9 @@ public final class ShardPlanner {
     /**
      * @param shards the holders of each shard, which include no live trainer when the pool is empty
      * @param standbyError why the memory does not hold a standby of every shard, or the empty string
+     * @param awaitedNames the trainers that will get a missing standby once they are stable
      */
-    record Result(List<ShardHolders> shards, String standbyError) {}
+    record Result(List<ShardHolders> shards, String standbyError, Set<String> awaitedNames) {}
 
     private final NodePool pool;
     private final TrainerMemory memory;
@@ -56,7 +59,7 @@ public final class ShardPlanner {
             planner.keepTrainers(assignment, planner.shards.size() == previous.size() - 1 ? 0 : 1, reserved);
         }
         if (pool.targets().isEmpty()) {
-            return new Result(planner.shards, "");
+            return new Result(planner.shards, "", Set.of());
         }
         planner.shards.forEach(planner::ensureOwner);
         planner.shards.forEach(planner::replaceFullOwner);
@@ -75,7 +78,20 @@ public final class ShardPlanner {
             OwnerBalancer.balanceOwners(planner.shards, pool.stable());
         }
         planner.shards.forEach(ShardPlanner::removeReplacedNames);
-        return new Result(planner.shards, planner.findStandbyError());
+        return new Result(planner.shards, planner.findStandbyError(), planner.listAwaitedNames());
+    }
+
+    private Set<String> listAwaitedNames() {
+        return pool.eligible().values().stream()
+                .filter(trainer -> !trainer.isSlow() && !pool.targets().contains(trainer))
+                .filter(trainer -> shards.stream()
+                        .anyMatch(holders -> lacksStandby(holders) && hasStandbyCandidate(holders, List.of(trainer))))
+                .map(LiveNode::getName)
+                .collect(toSet());
+    }
+
+    private static boolean lacksStandby(ShardHolders holders) {
+        return holders.listStaying().size() + Math.min(1, holders.absentNames.size()) < COPY_COUNT;
     }
 
     private void keepTrainers(ShardAssignment assignment, int weight, Set<String> reserved) {
@@ -226,10 +242,10 @@ public final class ShardPlanner {
     }
 
     private void ensureStandby(ShardHolders holders) {
-        List<LiveNode> staying = holders.listStaying();
-        if (staying.size() + Math.min(1, holders.absentNames.size()) >= COPY_COUNT) {
+        if (!lacksStandby(holders)) {
             return;
         }
+        List<LiveNode> staying = holders.listStaying();
         // Replacing a draining trainer is not urgent, unlike restoring a lost copy.
         boolean isUrgent = holders.trainers.size() < COPY_COUNT;
         LiveNode partner = staying.isEmpty() ? holders.getOwner() : staying.getFirst();
