@@ -60,6 +60,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Partitioned serving](partitioned-serving.md)
 - [Long polls, heartbeats and one follower](streams-and-placement.md)
 - [Streams, a common tick, and work beside the commits](common-tick.md)
+- [The trainers' CPU on one machine](trainer-cpu.md)
 - [A periodic dense network, and batches by their actual IDs](periodic-dense-network.md)
 - [Training past a stalled shard](stalled-shard.md)
 - [A late trainer was ready without a standby](late-trainer.md)
