@@ -24,6 +24,9 @@ whose rows cost far more than the network, has a network in every step. The defa
 | Written by four storage nodes, MB/s; 4.7 with the default schema | 48, 60 | 13.9 |
 | Dense steps per second | 30 to 37 | 102 |
 
+On real processes, `tuvalu bench` passed its audit at 1,000 events/s with a network of 66 kB and `trainer.dense_rate = 128KiB`, while the dense shard's owner was killed and restarted, and one of
+five replicas was paused eight times.
+
 ## One update or many
 
 The first version applied the sum of the deferred gradients. I expected no loss, because a busier cluster sums as many events per step. But the damping grows with a step's events, so the

@@ -53,6 +53,13 @@ I expected the fixed cost of 1,700 steps per second to be a quarter of the train
 A quarter of the steps saves 7%, so the default of 16 shards stays. For the same reason pushes still wake their owner one by one; by the profile, waking it twice per tick would save 1.3%. The
 pushes to one peer already share a system call. The tails follow the event log's appends, and so the one disk of all storage nodes, which writes each logged byte six times.
 
+## In one process
+
+`TrainingBenchmark 1000000 3000000 2000000` ran twice beside the version before these changes, on the loaded machine. Its last two rounds trained 416,000 to 507,000 events per CPU second,
+against 394,000 to 471,000: about 4% more, with the tiled model kernels. **The target of 1M is missed.** The model takes 30% of the training thread, building rows 19%, skip records 16%, and no other stage over 7%.
+
+Applying a row was not changed. It took a replica about 100 ns in the first profile, of which 50 were locating and loading the row, so **the target of 35 ns is missed** too.
+
 ## What remains
 
 Not tried: addressing a swipe by its user's row, which would save 6 more bytes per event; passing a row's position from the pull to the push, about 1.5%; a takeover that the standby requests; and
