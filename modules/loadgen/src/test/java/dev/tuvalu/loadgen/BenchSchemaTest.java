@@ -40,21 +40,20 @@ class BenchSchemaTest {
     }
 
     @Test
-    void auditsHistoriesAsTrainedEitherEverywhereOrNowhere() {
+    void auditsTheOlderIdsOfHistoriesAsTrainedEverywhereOrNowhere() {
         SendEventsRequest batch = createProductionBatch();
         Column histories =
                 batch.getColumns(BenchSchema.PRODUCTION.createSchema().findFeature("history"));
         var sample = new AuditSample(population, TrafficMix.PEAK, 1);
-        var readOnlyGrowth = new long[sample.getCounterCount()];
-        sample.countEvents(events, readOnlyGrowth);
-        long[] expected = readOnlyGrowth.clone();
+        var expected = new long[sample.getCounterCount()];
+sample.countEvents(events, expected);
         sample.countHistories(batch.getColumns(CLIP), histories, expected);
         int offset = expected.length / 2;
         long[] trainedGrowth = IntStream.range(0, offset)
                 .mapToLong(counter -> expected[counter] + expected[offset + counter])
                 .toArray();
 
-        assertThat(sample.listMismatches(expected, readOnlyGrowth, List.of())).isEmpty();
+        assertThat(sample.listMismatches(expected, Arrays.copyOf(expected, offset), List.of())).isEmpty();
         assertThat(sample.listMismatches(expected, trainedGrowth, List.of())).isEmpty();
         trainedGrowth[1 + CLIP]--;
         assertThat(sample.listMismatches(expected, trainedGrowth, List.of()))

@@ -15,7 +15,7 @@ import java.util.List;
 /**
  * The event counters that the audit compares, in an order that every generator derives from the run's settings: the
  * dense shard's count, each feature's total, and then the counts of sampled rows. A second set of these
- * counters has the expected growth from histories, which train the rows of clips unless they are read-only. Immutable.
+ * counters has the expected growth from the older IDs of histories, which only a cluster without {@code trained_ids} trains. Immutable.
  *
  * <p>The totals reveal a dropped or a doubled batch. The rows reveal one of each, unless both batches have equal
  * counts on all of them: the viral clips, the categories, and the first 1,024 clips, authors and users by popularity.
@@ -24,7 +24,10 @@ public final class AuditSample {
     /** The index of the number of events that the cluster has ever trained. */
     public static final int DENSE_COUNTER = 0;
 
-    static final int FIRST_FEATURE_COUNTER = 1;
+    /** The {@code trained_ids} of a history in the production benchmark. */
+public static final int TRAINED_HISTORY_IDS = 4;
+
+static final int FIRST_FEATURE_COUNTER = 1;
     static final int FIRST_ROW_COUNTER = FIRST_FEATURE_COUNTER + FEATURES.size();
 
     private static final int ROWS_PER_FEATURE = 1_024;
@@ -75,12 +78,11 @@ public final class AuditSample {
             for (int index = start; index < end; index++) {
                 long id = histories.getIds(index);
                 boolean isRepeated = id == clips.getIds(event);
-                for (int earlierIndex = start; earlierIndex < index; earlierIndex++) {
-                    isRepeated |= histories.getIds(earlierIndex) == id;
-                }
+                for (int laterIndex = index + 1; laterIndex < end; laterIndex++) { isRepeated |= histories.getIds(laterIndex) == id; }
                 if (!isRepeated) {
-                    counters[getHistoryOffset() + FIRST_FEATURE_COUNTER + CLIP]++;
-                    countRow(CLIP, id, counters, getHistoryOffset());
+                    int offset = end - index <= TRAINED_HISTORY_IDS ? 0 : getHistoryOffset();
+counters[offset + FIRST_FEATURE_COUNTER + CLIP]++;
+countRow(CLIP, id, counters, offset);
                 }
             }
             start = end;
@@ -90,12 +92,12 @@ public final class AuditSample {
     /** Describes each counter that did not grow as expected. Counters of expiring features may grow by less. */
     public List<String> listMismatches(long[] expectedGrowth, long[] actual, List<String> expiringFeatures) {
         int clipCounter = FIRST_FEATURE_COUNTER + CLIP;
-        boolean hasTrainedHistories = actual[clipCounter] > expectedGrowth[clipCounter];
+        boolean hasTrainedOlderIds = actual[clipCounter] > expectedGrowth[clipCounter];
         long[] expected = new long[getHistoryOffset()];
         Arrays.setAll(
                 expected,
                 counter -> expectedGrowth[counter]
-                        + (hasTrainedHistories ? expectedGrowth[getHistoryOffset() + counter] : 0));
+                        + (hasTrainedOlderIds ? expectedGrowth[getHistoryOffset() + counter] : 0));
         var mismatches = new ArrayList<String>();
         for (int counter = 0; counter < expected.length; counter++) {
             boolean mayExpire = counter != DENSE_COUNTER && expiringFeatures.contains(getFeatureName(counter));
