@@ -11,11 +11,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.ScoreBatchRequest;
-import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.frontend.admission.Admission;
 import dev.tuvalu.frontend.admission.BulkExecutor;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
-import dev.tuvalu.frontend.grpc.ConnectionBacklog.CallKind;
 import dev.tuvalu.frontend.operation.Operation;
 import dev.tuvalu.frontend.operation.OperationCall;
 import java.io.IOException;
@@ -30,13 +28,6 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
             Operation<Q, R> operation, Descriptor requestType, Parser<Q> parser, int maxMessageBytes) {
         public Method {
             parser = DiscardUnknownFieldsParser.wrap(parser);
-        }
-
-        CallKind getKind() {
-            if (isScoreBatch()) {
-                return CallKind.SCORE_BATCH;
-            }
-            return requestType.equals(ScoreRequest.getDescriptor()) ? CallKind.SCORE : CallKind.OTHER;
         }
 
         boolean isScoreBatch() {

@@ -4,10 +4,10 @@ import static dev.tuvalu.frontend.grpc.GrpcResponder.GRPC_CONTENT_TYPE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.frontend.admission.Admission;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
-import dev.tuvalu.frontend.grpc.ConnectionBacklog.CallKind;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -54,9 +54,8 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
         GrpcCall<?, ?> call;
 
         boolean isStarted;
-        /** Null unless the call is in the backlog. */
-        @Nullable
-        CallKind backlogKind;
+        /** 0 once the call has left the backlog. */
+        int backlogWeight;
 
         int serviceBytes;
     }
@@ -215,8 +214,8 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
         guard.markAuthenticated();
         stream.isStarted = true;
         stream.call = new GrpcCall<>(method, callResponder, streamId, admission, guard);
-        stream.backlogKind = method.getKind();
-        backlog.addCall(stream.backlogKind);
+        stream.backlogWeight = method.isScoreBatch() ? Limits.SCORE_BATCH_WEIGHT : 1;
+        backlog.addCall(stream.backlogWeight);
     }
 
     private void scheduleFlush() {
@@ -226,9 +225,9 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
     }
 
     private void leaveBacklog(Stream stream, boolean hasMessage) {
-        if (stream.backlogKind != null) {
-            backlog.removeCall(stream.backlogKind, hasMessage);
-            stream.backlogKind = null;
+        if (stream.backlogWeight > 0) {
+            backlog.removeCall(stream.backlogWeight, hasMessage);
+            stream.backlogWeight = 0;
             Objects.requireNonNull(shedder).handleBacklogDecrease();
         }
     }
@@ -252,7 +251,7 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
             GrpcCall<?, ?> call = stream.call;
             if (call != null && call.hasResponseBefore(expiredNanos)) {
                 guard.closeConnection();
-            } else if (call != null && stream.backlogKind != null && call.getStartNanos() - expiredNanos < 0) {
+            } else if (call != null && stream.backlogWeight > 0 && call.getStartNanos() - expiredNanos < 0) {
                 call.refuseUpload(new TuvaluException(
                         ErrorCode.UNAVAILABLE,
                         "The request was not received within frontend.transfer_timeout (%d ms)"
