@@ -6,7 +6,20 @@ At 1M events/s and 30,000 requests/s of 200 candidates on one machine, the repli
 75. The generator took 75 us, most of it in the Java client. In a replica's profile, nearly half of a request was its call: the wake-up, the
 system calls, HTTP/2, gRPC and protobuf. The generator chose one of eight connections at random, so nearly every call woke a thread with cold caches.
 
-RESULTS
+## Result
+
+**The replica's target is missed, and the client's of 30 us is met.** Commit `8fd30dea` alternated with an intermediate build on an otherwise idle 32-vCPU machine, with the command of
+[the manual](../docs/performance.md) and 12 s after 28 s of warm-up. That build had batches of 26, and neither `packed_ids` nor the model's tiled kernels.
+
+| | Before | Intermediate |
+|---|--:|--:|
+| The replicas' I/O threads, us per request | 173, 162, 160 | 111, 120, 124 |
+| Cores of the replicas, 1.1 to 1.5 of them for applying steps | 6.8, 6.6, 6.5 | 4.7, 5.3, 5.6 |
+| Scoring p50, ms | 4.8, 2.7, 2.3 | 4.2, 4.3, 4.4 |
+| Scoring p99, ms | 53, 15, 10.3 | 10.4, 8.8, 17.7 |
+
+The final build ran beside `8fd30dea` on a loaded machine, once, with 3M rows, no events and 15,000 requests/s to one replica. A request took that replica's I/O threads 87 us instead of 114, and the generator
+31 us instead of 54, with the drawing of its candidates. What remains is mostly the lookup and the model.
 
 ## Method
 
@@ -50,6 +63,34 @@ came from warm threads. The limit is now 20. A batch counts three times in the b
 
 At 60,000 requests/s, two of three runs with batches of 26 had a tail of 190 ms or more, one of them with 5,041 errors. The cause was not identified. A suspect was the first use of
 protobuf's decoder for chunks, which deoptimizes the parsers just when a backlog begins, so a chunked message is now joined first.
+
+## Overload
+
+One I/O thread received 25,000 to 30,000 requests/s from the Java client. Each pair of builds ran side by side, once:
+
+| Builds | Connections | Requests/s served | p99 of those, ms |
+|---|--:|--:|--:|
+| Before this work; after it| 8 | 8,500; 16,900 | 3,965; 721 |
+| A queue of 500 ms; of 50 ms | 1 | 9,400; 8,500 | 226; 155 |
+
+Commit `f436a9c7` bounded a connection's queue of scoring calls by what it delivers in 50 ms instead of 500. It was reverted: the flow control window adds five batches and the bound has a floor of six, so admitted
+requests still missed 50 ms, a tenth of the throughput was lost, and a replica at a fraction of its capacity refused 293 attempts in 5 s on a stalling machine. **Admitted requests exceed 50 ms in an overload.** A bound on the
+queueing time of a whole thread is the next thing to try.
+
+## Other interfaces
+
+One closed-loop client, with mostly absent rows and before the model's tiled kernels. Medians of the I/O thread's us per request:
+
+| Request | Batched | Alone, gRPC | HTTP/JSON |
+|---|--:|--:|--:|
+| 10 candidates | 27 | 182 | 73 |
+| 200 candidates | 122 | 521 | 384 |
+| 2,000 candidates | | 1,285 | 2,353 |
+| 200 with four string IDs | 377 | | 492 |
+| 200 with the production schema | 829 | | 1,877 |
+
+The largest gaps were the production schema, half of whose time was the model, and the single gRPC call, which led to the direct responses above. JSON's decoding was 26% of its request and its
+floats 7%, so it was left as it is. With string IDs, SHA-256 was 22%, and parsing and checking the strings 20%. With half of the shards on a peer, the scoring replica took twice the time.
 
 ## What gained nothing
 

@@ -46,14 +46,15 @@ class BenchSchemaTest {
                 batch.getColumns(BenchSchema.PRODUCTION.createSchema().findFeature("history"));
         var sample = new AuditSample(population, TrafficMix.PEAK, 1);
         var expected = new long[sample.getCounterCount()];
-sample.countEvents(events, expected);
+        sample.countEvents(events, expected);
         sample.countHistories(batch.getColumns(CLIP), histories, expected);
         int offset = expected.length / 2;
         long[] trainedGrowth = IntStream.range(0, offset)
                 .mapToLong(counter -> expected[counter] + expected[offset + counter])
                 .toArray();
 
-        assertThat(sample.listMismatches(expected, Arrays.copyOf(expected, offset), List.of())).isEmpty();
+        assertThat(sample.listMismatches(expected, Arrays.copyOf(expected, offset), List.of()))
+                .isEmpty();
         assertThat(sample.listMismatches(expected, trainedGrowth, List.of())).isEmpty();
         trainedGrowth[1 + CLIP]--;
         assertThat(sample.listMismatches(expected, trainedGrowth, List.of()))

@@ -25,9 +25,9 @@ public final class AuditSample {
     public static final int DENSE_COUNTER = 0;
 
     /** The {@code trained_ids} of a history in the production benchmark. */
-public static final int TRAINED_HISTORY_IDS = 4;
+    public static final int TRAINED_HISTORY_IDS = 4;
 
-static final int FIRST_FEATURE_COUNTER = 1;
+    static final int FIRST_FEATURE_COUNTER = 1;
     static final int FIRST_ROW_COUNTER = FIRST_FEATURE_COUNTER + FEATURES.size();
 
     private static final int ROWS_PER_FEATURE = 1_024;
@@ -78,11 +78,13 @@ static final int FIRST_FEATURE_COUNTER = 1;
             for (int index = start; index < end; index++) {
                 long id = histories.getIds(index);
                 boolean isRepeated = id == clips.getIds(event);
-                for (int laterIndex = index + 1; laterIndex < end; laterIndex++) { isRepeated |= histories.getIds(laterIndex) == id; }
+                for (int laterIndex = index + 1; laterIndex < end; laterIndex++) {
+                    isRepeated |= histories.getIds(laterIndex) == id;
+                }
                 if (!isRepeated) {
                     int offset = end - index <= TRAINED_HISTORY_IDS ? 0 : getHistoryOffset();
-counters[offset + FIRST_FEATURE_COUNTER + CLIP]++;
-countRow(CLIP, id, counters, offset);
+                    counters[offset + FIRST_FEATURE_COUNTER + CLIP]++;
+                    countRow(CLIP, id, counters, offset);
                 }
             }
             start = end;

@@ -1,16 +1,21 @@
 package dev.tuvalu.loadgen.load;
 
-import dev.tuvalu.loadgen.audit.AuditSample;
 import com.google.common.base.Ascii;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.loadgen.audit.AuditSample;
 import dev.tuvalu.workload.Population;
 import dev.tuvalu.workload.ProductionTraffic;
 
 /** The features and objectives of a benchmark. Every schema begins with {@link Population#FEATURES}. */
 public enum BenchSchema {
     DEFAULT("", 1, 1),
-    PRODUCTION(ProductionTraffic.CONFIG + "objectives.watch_time.max_value = 300\nfeatures.history.trained_ids = %d\n".formatted(AuditSample.TRAINED_HISTORY_IDS), 8, 4);
+    PRODUCTION(
+            ProductionTraffic.CONFIG
+                    + "objectives.watch_time.max_value = 300\nfeatures.history.trained_ids = %d\n"
+                            .formatted(AuditSample.TRAINED_HISTORY_IDS),
+            8,
+            4);
 
     private final String config;
     private final int eventCost;
