@@ -164,6 +164,8 @@ class DormantRowsTest {
     @Test
     void checkpointKeepsTheAttachmentsAfterADemotionAndRestoresTheRecentRows() {
         Scenario scenario = startScenario("log.ledger_max_age=1s");
+        // Makes each base so large that no single demotion causes a merge.
+        scenario.trainRange(ID_COUNT, 2 * ID_COUNT);
         // Merges the levels of every segment.
         scenario.cluster.awaitResult(
                 scenario.traffic.deleteRows(
@@ -173,13 +175,13 @@ class DormantRowsTest {
         Set<Long> previousLedgers = listCheckpointLedgers(scenario);
         long previousBytes = sumCounts(scenario, Role.TRAINER, "tuvalu.table.disk.written");
 
-        for (long firstId = ID_COUNT; firstId < ID_COUNT + 40; firstId += 10) {
-            scenario.trainRange(firstId, firstId + 10);
+        for (long firstId = 2 * ID_COUNT;
+                sumCounts(scenario, Role.TRAINER, "tuvalu.table.disk.written") == previousBytes;
+                firstId += 5) {
+            scenario.trainRange(firstId, firstId + 5);
         }
         scenario.simulator.runFor(ofSeconds(10));
 
-        assertThat(sumCounts(scenario, Role.TRAINER, "tuvalu.table.disk.written"))
-                .isGreaterThan(previousBytes);
         assertThat(Sets.intersection(previousLedgers, listCheckpointLedgers(scenario)))
                 .hasSize(2);
         scenario.cluster
