@@ -2,7 +2,8 @@
 # Measures a model of 20M rows, of which 2M are in use and 1.35M fit in memory. Prints each case's summary, the latency of
 # its admitted requests, and the disk traffic of its load, warm-up included. Requires jq.
 #
-#   scripts/benchmarks/beyond-memory.sh '--score-rate 4000' '--score-rate 8000 --uniform-share 0.05'
+#   scripts/benchmarks/beyond-memory.sh 'BENCH_OPTIONS'...
+#   scripts/benchmarks/beyond-memory.sh '--score-rate 4000 --warmup-seconds 30 --seconds 30'
 set -euo pipefail
 
 # shellcheck source=SCRIPTDIR/local-cluster.sh
@@ -21,8 +22,7 @@ start_cluster --replicas 2 --set table.max_memory=192MiB --set table.max_disk=6G
 for case_options in "$@"; do
   read -ra bench_options <<<"$case_options"
   echo "# $case_options"
-  run_bench --rows 20000000 --popularity active-set --event-rate 200000 \
-    --warmup-seconds "${WARMUP_SECONDS:-30}" --seconds "${MEASURED_SECONDS:-30}" "${bench_options[@]}" &
+  run_bench --rows 20000000 --popularity active-set --event-rate 200000 "${bench_options[@]}" &
   wait_for_bench_load
   start_seconds=$SECONDS
   mapfile -t before < <(read_counters)
