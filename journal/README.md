@@ -51,6 +51,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [What happens when the model does not fit](memory-limit.md)
 - [Spare capacity, and two detectors fewer](spare-capacity.md)
 - [Dormant rows on local disks](dormant-rows.md)
+- [The end of memory](end-of-memory.md)
 - [The active set](active-set.md)
 
 ## Replication and serving
