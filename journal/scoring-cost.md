@@ -19,7 +19,10 @@ system calls, HTTP/2, gRPC and protobuf. The generator chose one of eight connec
 | Scoring p99, ms | 53, 15, 10.3 | 10.4, 8.8, 17.7 |
 
 The final build ran beside `8fd30dea` on a loaded machine, once, with 3M rows, no events and 15,000 requests/s to one replica. A request took that replica's I/O threads 87 us instead of 114, and the generator
-31 us instead of 54, with the drawing of its candidates. What remains is mostly the lookup and the model.
+31 us instead of 54, with the drawing of its candidates. What remains is mostly the lookup and the model. Two repetitions at a load of 185 were void, because both generators ran
+seconds late; the new one, which has one thread where the old had three, ran later.
+
+At 10,000 requests/s, one of three replicas was paused for 1.5 s and later killed, and another was stopped. None of 120,000 requests failed. The machine was too loaded to judge their latency.
 
 ## Method
 
