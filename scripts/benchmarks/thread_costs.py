@@ -32,7 +32,9 @@ def read_threads(nodes: list[dict[str, str]]) -> dict[Path, tuple[str, str, int,
 
 def read_disk(directory: Path) -> list[int]:
     device = directory.stat().st_dev
-    return [int(field) for field in Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()]
+    return [
+        int(field) for field in Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
+    ]
 
 
 def main() -> None:

@@ -90,7 +90,9 @@ final class SpaceReclaimer {
                 }
                 sizeBytes = Math.max(0, sizeBytes - STEP_BYTES);
                 file.setLength(sizeBytes);
-                LockSupport.parkNanos(Math.min(PAUSE_RATIO * (System.nanoTime() - startNanos), MAX_PAUSE.toNanos()));
+                long pauseNanos = Math.min(PAUSE_RATIO * (System.nanoTime() - startNanos), MAX_PAUSE.toNanos());
+                // The pauses shrink toward the deadline, so a backlog raises the rate gradually.
+                LockSupport.parkNanos(pauseNanos * (deadlineNanos - startNanos) / MAX_DELAY.toNanos());
             }
         } catch (IOException e) {
             LOGGER.debug("Cannot shorten a deleted file in {}", directory, e);
