@@ -18,7 +18,9 @@ import dev.tuvalu.node.MemoryLimit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -73,16 +75,21 @@ final class EvaluateCommand extends Subcommand {
         checkPredictionsFile(files);
         List<ObjectiveResult> results;
         SortedEvents.Summary summary;
-        try (var evaluator = new Evaluator(schema, config, config.getDuration("trainer.batch_interval"));
-                SortedEvents history = input.loadEvents(files, eventSchema);
+        Duration tick = config.getDuration("trainer.batch_interval");
+        // Invalid settings are reported before the input is read.
+        new Evaluator(schema, config, tick).close();
+        try (SortedEvents history = input.loadEvents(files, eventSchema);
                 PredictionWriter predictions =
                         predictionsFile == null ? null : new PredictionWriter(predictionsFile, schema)) {
             summary = history.getSummary();
             var settings = new Evaluation.Settings(
                     selectEventRate(summary), countHoldoutEvents(summary), findUserFeature(schema, config));
-            var evaluation = new Evaluation(schema, settings, evaluator, history, predictions);
-            results = evaluation.evaluateEvents();
-            evaluation.listNotices().forEach(input::printNotice);
+            double meanRate = Objects.requireNonNullElseGet(settings.eventRate(), history::computeEventRate);
+            try (var evaluator = Evaluator.createForRate(config, tick, meanRate)) {
+                var evaluation = new Evaluation(schema, settings, evaluator, history, predictions);
+                results = evaluation.evaluateEvents();
+                evaluation.listNotices().forEach(input::printNotice);
+            }
         }
         printResults(schema.objectives(), results, summary);
         return ExitCode.OK;

@@ -31,6 +31,7 @@ final class EventLoader {
 
     private long reorderedCount;
     private boolean hasDistinctTimestamps;
+    private double minTimestamp = Double.POSITIVE_INFINITY;
     private EventTimestamp maxTimestamp = EventTimestamp.NONE;
 
     private static final class Tally {
@@ -96,6 +97,7 @@ final class EventLoader {
             }
         }
         if (event.hasTimestamp()) {
+            minTimestamp = Math.min(minTimestamp, event.getTimestamp().rounded());
             int comparison = event.getTimestamp().compareTo(maxTimestamp);
             hasDistinctTimestamps |= comparison != 0 && timedEvents.count > 1;
             if (comparison < 0) {
@@ -125,6 +127,7 @@ final class EventLoader {
                 events.count,
                 events.lateCount,
                 rowCount - events.count,
+                hasTimestamps ? unit.convertToMillis(maxTimestamp.rounded() - minTimestamp) : 0,
                 hasTimestamps ? unit : null,
                 notices.formatLines());
     }

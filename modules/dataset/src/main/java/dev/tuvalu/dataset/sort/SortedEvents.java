@@ -26,6 +26,7 @@ public final class SortedEvents implements Closeable {
      * The properties of the whole input.
      *
      * @param lateCount the number of those events that are late
+     * @param durationMillis from the first timestamp to the last; 0 without timestamps
      * @param timestampUnit null if the events have no timestamps
      * @param notices what was omitted from the input or assumed about it, which the user must be shown
      */
@@ -33,6 +34,7 @@ public final class SortedEvents implements Closeable {
             long eventCount,
             long lateCount,
             long skippedCount,
+            long durationMillis,
             @Nullable TimestampUnit timestampUnit,
             List<String> notices) {}
 
@@ -77,6 +79,11 @@ public final class SortedEvents implements Closeable {
     public long getTimestampMicros(Event event) {
         return Objects.requireNonNull(summary.timestampUnit())
                 .convertToMicros(event.getTimestamp().rounded());
+    }
+
+    /** Returns the mean events per second between the first timestamp and the last. Requires that the events have timestamps. */
+    public double computeEventRate() {
+        return 1000.0 * summary.eventCount() / (summary.durationMillis() + 1.0);
     }
 
     /** Makes one pass. On a terminal, a progress bar labeled {@code taskName} follows it. */

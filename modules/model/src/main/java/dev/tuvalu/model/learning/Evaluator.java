@@ -1,6 +1,7 @@
 package dev.tuvalu.model.learning;
 
 import com.typesafe.config.Config;
+import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.Schema;
 import java.time.Duration;
@@ -44,6 +45,16 @@ public final class Evaluator implements AutoCloseable {
         trainer = new DelayedTrainer(schema, config, DELAY_STEPS);
         events = new EventBatch(schema);
         monitor = new QualityMonitor(objectiveCount);
+    }
+
+    /**
+     * Returns an evaluator for a mean rate. Small steps use a single shard, because each shard's step has a fixed cost. That
+     * changes only the rounding of updates.
+     */
+    public static Evaluator createForRate(Config config, Duration tick, double eventsPerSecond) {
+        boolean hasLargeSteps = eventsPerSecond * tick.toMillis() / 1000 >= BATCH_EVENTS;
+        Config sharded = hasLargeSteps ? config : config.withValue("cluster.shards", ConfigValueFactory.fromAnyRef(1));
+        return new Evaluator(Schema.fromConfig(sharded), sharded, tick);
     }
 
     /** Passes each later prediction to {@code recorder}, in event order and at the latest during {@link #finish}. */

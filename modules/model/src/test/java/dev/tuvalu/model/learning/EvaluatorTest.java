@@ -2,8 +2,10 @@ package dev.tuvalu.model.learning;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.base.Splitter;
+import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.workload.Population;
@@ -14,8 +16,10 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
@@ -66,6 +70,19 @@ class EvaluatorTest {
         assertThat(computeMeanPrediction(30)).isGreaterThan(0.5);
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {100, 1_000_000})
+    void expectedRateChangesOnlyTheRounding(double eventsPerSecond) {
+        EventBatch events = generatePreferenceEvents(40_000);
+        Supplier<Evaluator> createEvaluator =
+                () -> Evaluator.createForRate(ConfigFactory.defaultReference(), Duration.ofMillis(10), eventsPerSecond);
+
+        Quality quality = evaluateEvents(createEvaluator.get(), events, 4);
+
+        assertThat(quality.logLoss()).isCloseTo(evaluateEvents("", events, 4).logLoss(), within(0.001));
+        assertThat(evaluateEvents(createEvaluator.get(), events, 4).logLoss()).isEqualTo(quality.logLoss());
+    }
+
     @Test
     @EnabledIfEnvironmentVariable(named = "TUVALU_KUAIRAND_FILE", matches = ".+")
     void beatsPeersOnKuaiRand() throws IOException {
@@ -102,7 +119,11 @@ class EvaluatorTest {
     }
 
     private static Quality evaluateEvents(String overrides, EventBatch events, int featureCount) {
-        try (var evaluator = TestTrainer.createEvaluator(overrides)) {
+        return evaluateEvents(TestTrainer.createEvaluator(overrides), events, featureCount);
+    }
+
+    private static Quality evaluateEvents(Evaluator evaluator, EventBatch events, int featureCount) {
+        try (evaluator) {
             for (int event = 0; event < events.getSize(); event++) {
                 evaluator.addEvent(
                         readIds(events, event, featureCount), events.getLabels()[event] == 1, event / EVENTS_PER_MILLI);
