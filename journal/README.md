@@ -103,6 +103,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Fewer bytes between trainers](trainer-bytes.md)
 - [Warming up the vector code](warm-up.md)
 - [JVM flags and start-up](jvm-flags.md)
+- [The speed of files, JSON and Kafka](file-speed.md)
 - [The cost of an idle cluster](idle-cost.md)
 - [A local cluster on two cores](two-cores.md)
 - [Tail latency at 1M events/s on one machine](single-machine.md)

@@ -51,6 +51,22 @@ All but the third ran alternately with their parent, on an otherwise idle VM wit
 The changes were not timed separately. The remaining tails coincide with fsyncs of 30 to 60 ms in a run's last seconds, in both versions and without
 more traffic, so the host's own write-back is the likely cause.
 
+So the target of 25 ms was met in one run of three. One later run had a stall of 3 s. One at 2M events/s reached only 872,000, with appends of 984 ms, while the host withheld about four
+cores. That rate needs 1.1 GB/s from the one disk, whose sustained rate was not measured.
+
+## Ingest CPU
+
+A batch of 500 events cost 350 us on a public thread, of which SHA-256 was 10 us. Code runs with cold caches after each wake-up, so streams and repeated passes cost far more than in
+a microbenchmark. These are single runs at 1M events/s on a heavily loaded machine, without the JIT's threads:
+
+| Version | Cores of both nodes | Wake-ups per second | `encodeBatch`, samples in 9 s |
+|---|--:|--:|--:|
+| With the changes above | 1.53 | 14,700 | 929 |
+| All partitions on one loop, and `EncodedColumn` converts each ID once | 1.27 | 10,900 | 386 |
+
+**The target of 1.2 cores is not confirmed.** Public threads take 0.52 cores, the loop 0.23, BookKeeper's client 0.25, and the workers' streams 0.11. The client always completes an
+append on a second thread, which no setting avoids.
+
 ## Not built
 
 - **Reusing journal files** would save the discards and a quarter of each fsync. BookKeeper's records have no generation, so a replay would take a reused file's old records for new ones,

@@ -82,3 +82,21 @@ No poll was removed. These options were judged from the code, and not measured:
 | Fewer heartbeat entries in idle logs (500 ms) | `Timing` ties them to the stream timeout, and to the fence memory that lets the first append skip the metadata store. |
 | Slower disk counters (500 ms) | They are the guard against old disks. |
 | Watches instead of the polls of `StorageMonitor` and `DrainRequests` | Safe in principle, but watches add state to session replacement, and these reads are only part of the first row. |
+
+## Fewer probes of bookies, and aligned polls
+
+**The goal of 0.4 cores and 3,000 wake-ups per second is still missed.** `scripts/benchmarks/thread_costs.py` measured one cluster per version for 10 s, 50 s after the start,
+at a machine load of over 130. The later version also has other changes, such as a metrics port on every role.
+
+| Version | Cores | Of those, JIT compilation | Coordinators | Storage nodes | Wake-ups per second |
+|---|--:|--:|--:|--:|--:|
+| `8fd30dea` | 1.04 | 0.25 | 0.33 | 0.29 | 12,400 |
+| With these changes, which were not timed separately | 0.96 | 0.24 | 0.28 | 0.19 | 8,400 |
+
+- A client that appends only heartbeats probes the bookies once a second instead of four times, until it sees a symptom.
+- `PeriodicTask` runs at multiples of its interval, so the polls of all nodes share wake-ups.
+- ZooKeeper handles a request without its two worker pools.
+- The marks of under-replicated ledgers are read only while a storage node is missing.
+
+The rest is flat: apart from the compilers, no kind of thread exceeds 0.06 cores. Heartbeats, disk counters, session probes and heartbeat entries would all have to
+become about twice as rare, and each sets the time in which some failure is detected.
