@@ -39,6 +39,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Features that need no tuning](scales.md)
 - [The stored schema and the new inputs](feature-schema.md)
 - [Event weights](event-weights.md)
+- [Amounts, late labels and ranking](labels.md)
 - [Three skips as replicated records](skip-records.md)
 - [Three skips of a category](skip-runs.md)
 

@@ -2,10 +2,12 @@ package dev.tuvalu.acceptance;
 
 import static dev.tuvalu.acceptance.ExternalTools.assumeInstalled;
 import static dev.tuvalu.acceptance.ExternalTools.runScript;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.io.Resources;
 import dev.tuvalu.api.StringIds;
 import dev.tuvalu.client.FeatureValues;
 import dev.tuvalu.client.NodeClient;
@@ -16,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the example of docs/model.md, and reads the resulting model through the other interfaces. */
+/** Trains string IDs, lists, a number and two objectives with shell commands, and reads the model through the other interfaces. */
 @Timeout(600)
 class FeaturesIT {
     private static final JsonMapper JSON = new JsonMapper();
@@ -39,20 +40,13 @@ class FeaturesIT {
     static void runExample(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path temporaryDirectory) throws IOException {
         assumeInstalled("command -v jq && command -v curl");
         directory = temporaryDirectory;
-        List<String> scripts = Pattern.compile("(?s)```sh\n(.*?)```")
-                .matcher(Files.readString(ExternalTools.REPOSITORY.resolve("docs/model.md")))
-                .results()
-                .map(match -> match.group(1))
-                .toList();
-        evaluation = runExampleScript(scripts.get(0));
-        // This step needs free ports.
-        assertThat(scripts.get(1)).isEqualTo("./tuvalu up --dir /tmp/ranker/cluster --config /tmp/ranker/feed.conf\n");
+        evaluation = runExampleScript(Resources.toString(Resources.getResource("features/evaluate.txt"), UTF_8));
+        String scoreScript = Resources.toString(Resources.getResource("features/score.txt"), UTF_8);
         cluster = TestCluster.startCluster(
                 directory.resolve("cluster"), "--config", directory.resolve("feed.conf"), "--set", "cluster.shards=4");
-        scores = runExampleScript(scripts.get(2));
+        scores = runExampleScript(scoreScript);
         // The repetition must not train again.
-        assertThat(runExampleScript(scripts.get(2)).path("objective_scores"))
-                .isEqualTo(scores.path("objective_scores"));
+        assertThat(runExampleScript(scoreScript).path("objective_scores")).isEqualTo(scores.path("objective_scores"));
     }
 
     @Test

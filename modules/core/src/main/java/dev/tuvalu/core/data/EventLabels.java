@@ -110,6 +110,20 @@ public final class EventLabels {
         return fractions.getValue(event, objective, positiveMasks[event] >> objective & 1);
     }
 
+    /** Writes the labels and the weights of {@code count} events from index {@code first}. An omitted label has the weight 0. */
+    public void readLabels(int objective, int first, int count, float[] targetLabels, float[] targetWeights) {
+        for (int index = 0; index < count; index++) {
+            targetLabels[index] = positiveMasks[first + index] >> objective & 1;
+            targetWeights[index] = weights[first + index] * (~omittedMasks[first + index] >> objective & 1);
+        }
+        if (((fractions.getObjectiveMask() | weightFactors.getObjectiveMask()) >> objective & 1) == 1) {
+            for (int index = 0; index < count; index++) {
+                targetLabels[index] = getLabel(first + index, objective);
+                targetWeights[index] *= weightFactors.getValue(first + index, objective, 1);
+            }
+        }
+    }
+
     /** Takes a result of {@link #normalizeLabel}. */
     public void setLabel(int event, int objective, float label) {
         omittedMasks[event] &= (byte) ~(1 << objective);
@@ -132,6 +146,17 @@ public final class EventLabels {
     /** Returns whether the event's labels are added to the zeros of an earlier event. */
     public boolean isLate(int event) {
         return lateEvents.get(event);
+    }
+
+    /** Returns a bit for each late event among at most 64 from index {@code first}. */
+    public long getLateMask(int first, int count) {
+        long mask = 0;
+        for (int event = lateEvents.nextSetBit(first);
+                event >= 0 && event < first + count;
+                event = lateEvents.nextSetBit(event + 1)) {
+            mask |= 1L << (event - first);
+        }
+        return mask;
     }
 
     public int countLateEvents() {

@@ -1,5 +1,7 @@
 package dev.tuvalu.model.dense;
 
+import static dev.tuvalu.model.dense.InputBlock.BLOCK_SIZE;
+
 import dev.tuvalu.core.data.EventLabels;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -45,25 +47,51 @@ public final class LabelWeights {
     }
 
     void addEvents(EventLabels labels) {
-        for (int objective = 0; objective < weightSums.length / 2; objective++) {
-            for (int event = 0; event < labels.getSize(); event++) {
-                if (labels.hasLabel(event, objective)) {
-                    double label = labels.getLabel(event, objective);
-                    double weight = labels.getWeight(event, objective);
-                    addShare(2 * objective + 1, label, weight);
-                    lateLabels.addLabel(objective, label, weight, labels.isLate(event));
-                    if (!labels.isLate(event)) {
-                        addShare(2 * objective, 1 - label, weight);
-                    }
+        var values = new float[BLOCK_SIZE];
+        var weights = new float[BLOCK_SIZE];
+        for (int first = 0; first < labels.getSize(); first += BLOCK_SIZE) {
+            int count = Math.min(BLOCK_SIZE, labels.getSize() - first);
+            long lateMask = labels.getLateMask(first, count);
+            for (int objective = 0; objective < weightSums.length / 2; objective++) {
+                labels.readLabels(objective, first, count, values, weights);
+                for (long mask = lateMask; mask != 0; mask &= mask - 1) {
+                    int event = Long.numberOfTrailingZeros(mask);
+                    addLabels(objective, values, weights, event, event + 1, /* isLate= */ true);
+                    weights[event] = 0;
                 }
+                addLabels(objective, values, weights, 0, count, /* isLate= */ false);
             }
         }
     }
 
-    private void addShare(int index, double share, double weight) {
-        weightSums[index] += share * weight;
-        eventCounts[index] += share;
-        fractionSums[index] += share * (1 - share);
+    /** Skips the events with the weight 0. */
+    private void addLabels(int objective, float[] values, float[] weights, int fromIndex, int toIndex, boolean isLate) {
+        double negativeCount = 0;
+        double negativeWeight = 0;
+        double positiveCount = 0;
+        double positiveWeight = 0;
+        double fractionSum = 0;
+        for (int event = fromIndex; event < toIndex; event++) {
+            if (weights[event] > 0) {
+                double label = values[event];
+                negativeCount += 1 - label;
+                negativeWeight += (1 - label) * weights[event];
+                positiveCount += label;
+                positiveWeight += label * weights[event];
+                fractionSum += label * (1 - label);
+            }
+        }
+        addSums(2 * objective + 1, positiveCount, positiveWeight, fractionSum);
+        if (!isLate) {
+            addSums(2 * objective, negativeCount, negativeWeight, fractionSum);
+        }
+        lateLabels.addLabels(objective, positiveCount, positiveWeight, isLate);
+    }
+
+    private void addSums(int index, double count, double weightSum, double fractionSum) {
+        eventCounts[index] += count;
+        weightSums[index] += weightSum;
+        fractionSums[index] += fractionSum;
     }
 
     /** Returns the sums after the events of {@code later}, with exponential decay. */
@@ -136,8 +164,8 @@ public final class LabelWeights {
             lateLabels.addEncoded(source);
         } else {
             for (int objective = 0; objective < weightSums.length / 2; objective++) {
-                lateLabels.addLabel(
-                        objective, getEventCount(objective, 1), getMeanWeight(objective, 1), /* isLate= */ false);
+                lateLabels.addLabels(
+                        objective, getEventCount(objective, 1), weightSums[2 * objective + 1], /* isLate= */ false);
             }
         }
     }

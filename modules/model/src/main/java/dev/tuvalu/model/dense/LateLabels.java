@@ -43,9 +43,9 @@ final class LateLabels {
         return SUM_COUNT * objectiveCount * Float.BYTES;
     }
 
-    void addLabel(int objective, double label, double weight, boolean isLate) {
-        sums[objective][isLate ? LATE_COUNT : IMMEDIATE_COUNT] += label;
-        sums[objective][isLate ? LATE_WEIGHT : IMMEDIATE_WEIGHT] += label * weight;
+    void addLabels(int objective, double count, double weightSum, boolean isLate) {
+        sums[objective][isLate ? LATE_COUNT : IMMEDIATE_COUNT] += count;
+        sums[objective][isLate ? LATE_WEIGHT : IMMEDIATE_WEIGHT] += weightSum;
     }
 
     /** Sets the sums after both, with exponential decay, and rounded as in the encoding. */

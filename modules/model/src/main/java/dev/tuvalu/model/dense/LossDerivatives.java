@@ -49,11 +49,14 @@ final class LossDerivatives {
     /** By label, 1 over its mean weight. */
     private final double[] weightFactors = {1, 1};
 
-    /** The error that each event would have with the label 0. */
-    private final float[] zeroLabelErrors = new float[BLOCK_SIZE];
+    // By event: its label, its weight before normalization, and its prediction without the label weights.
+    private final float[] labelValues = new float[BLOCK_SIZE];
+    private final float[] eventWeights = new float[BLOCK_SIZE];
+    private final float[] predictions = new float[BLOCK_SIZE];
 
-    private final boolean[] lateEvents = new boolean[BLOCK_SIZE];
-    private boolean hasLateEvent;
+    /** A bit for each late event of the block. */
+    private long lateMask;
+
     /** See {@link LateLabels#getScaleFactor}. */
     private float lateFactor = 1;
     /** The part of the positive labels that the scales count. */
@@ -62,7 +65,7 @@ final class LossDerivatives {
     private float dispersion = 1;
     /** {@link LabelWeights#getVarianceAtMean}; unused at a dispersion of 1. */
     private float meanVariance;
-    /** The factor of each event's loss. */
+    /** The factor of each event's loss; unused at a dispersion of 1. */
     private final float[] precisions = new float[BLOCK_SIZE];
 
     /** The result of the latest selection that differed from this object. */
@@ -86,30 +89,39 @@ final class LossDerivatives {
 
     /** Reads the {@code count} events from index {@code first} of {@code probabilities} and {@code labels}. */
     void computeDerivatives(int objective, float[] probabilities, EventLabels labels, int first, int count) {
-        hasLateEvent = false;
+        labels.readLabels(objective, first, count, labelValues, eventWeights);
         for (int event = 0; event < count; event++) {
-            int index = first + event;
-            float probability = removeLabelWeights(probabilities[index]);
-            float variance = probability * (1 - probability);
-            float precision = dispersion == 1 ? 1 : computePrecision(variance);
-            precisions[event] = precision;
-            float label = labels.getLabel(index, objective);
-            double eventWeight =
-                    labels.hasLabel(index, objective) ? (double) precision * labels.getWeight(index, objective) : 0;
-            boolean isLate = labels.isLate(index);
-            var positiveWeight = (float) (eventWeight * label * weightFactors[1]);
-            var negativeWeight = (float) (eventWeight * ((isLate ? 0 : 1) - label) * weightFactors[0]);
-            float weight = isLate ? 0 : positiveWeight + negativeWeight;
-            float error = positiveWeight * (probability - 1) + negativeWeight * probability;
-            weights[event] = weight / precision;
-            errors[event] = error;
-            exactCurvatures[event] = (isLate ? LATE_CURVATURE_FRACTION : weight) * variance;
-            // A confident, wrong prediction has almost no curvature, and its Newton step would be unbounded.
-            curvatures[event] = Math.max(weight * variance, Math.abs(error) / 4);
-            lateEvents[event] = isLate;
-            hasLateEvent |= isLate;
-            zeroLabelErrors[event] = (float) (eventWeight * weightFactors[0]) * probability;
+            float probability = removeLabelWeights(probabilities[first + event]);
+            var positiveWeight = (float) (eventWeights[event] * labelValues[event] * weightFactors[1]);
+            var negativeWeight = (float) (eventWeights[event] * (1 - labelValues[event]) * weightFactors[0]);
+            predictions[event] = probability;
+            setDerivatives(
+                    event,
+                    positiveWeight * (probability - 1) + negativeWeight * probability,
+                    positiveWeight + negativeWeight);
         }
+        lateMask = labels.getLateMask(first, count);
+        for (long mask = lateMask; mask != 0; mask &= mask - 1) {
+            int event = Long.numberOfTrailingZeros(mask);
+            float probability = predictions[event];
+            double errorChange = weightFactors[1] * (probability - 1) - weightFactors[0] * probability;
+            setDerivatives(event, (float) (eventWeights[event] * labelValues[event] * errorChange), 0);
+            exactCurvatures[event] = LATE_CURVATURE_FRACTION * probability * (1 - probability);
+        }
+        for (int event = 0; dispersion != 1 && event < count; event++) {
+            precisions[event] = computePrecision(predictions[event] * (1 - predictions[event]));
+            errors[event] *= precisions[event];
+            curvatures[event] *= precisions[event];
+            exactCurvatures[event] *= precisions[event];
+        }
+    }
+
+    private void setDerivatives(int event, float error, float weight) {
+        weights[event] = weight;
+        errors[event] = error;
+        exactCurvatures[event] = weight * predictions[event] * (1 - predictions[event]);
+        // A confident, wrong prediction has almost no curvature, and its Newton step would be unbounded.
+        curvatures[event] = Math.max(exactCurvatures[event], Math.abs(error) / 4);
     }
 
     /**
@@ -117,14 +129,17 @@ final class LossDerivatives {
      * positive labels that is missing for that reason. Only the errors and the exact curvatures are set.
      */
     LossDerivatives selectForScales(int count) {
-        if (countedShare == 1 && !hasLateEvent) {
+        if (countedShare == 1 && lateMask == 0) {
             return this;
         }
         LossDerivatives selected = getSelection();
         for (int event = 0; event < count; event++) {
-            selected.errors[event] = lateEvents[event]
+            float zeroLabelError = (float) (eventWeights[event] * weightFactors[0])
+                    * predictions[event]
+                    * (dispersion == 1 ? 1 : precisions[event]);
+            selected.errors[event] = (lateMask >>> event & 1) == 1
                     ? lateFactor * errors[event]
-                    : errors[event] - (1 - countedShare) * zeroLabelErrors[event];
+                    : errors[event] - (1 - countedShare) * zeroLabelError;
             selected.exactCurvatures[event] = countedShare * exactCurvatures[event];
         }
         return selected;
