@@ -1,5 +1,8 @@
 package dev.tuvalu.model;
 
+import static java.util.stream.Collectors.joining;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -23,7 +26,7 @@ class ScorerTest {
     private final Random random = new Random(1);
 
     @ParameterizedTest
-    @MethodSource("dev.tuvalu.model.TestModel#listVariants")
+    @MethodSource({"dev.tuvalu.model.TestModel#listVariants", "listWidestVariant"})
     void matchesScalarReferenceAndSingleEventPredictions(String overrides) {
         TestModel model = TestModel.parseConfig(overrides);
         int featureCount = model.schema().getFeatureCount();
@@ -93,6 +96,10 @@ class ScorerTest {
             VectorMath.computeSigmoids(values, 1);
             assertThat((double) values[0]).isCloseTo(1 / (1 + Math.exp(-logit)), withinPercentage(3e-4));
         }
+    }
+
+    static Stream<String> listWidestVariant() {
+        return Stream.of(IntStream.range(2, 64).mapToObj(feature -> "f" + feature).collect(joining(",", "model { dimension = 2, features = [user, clip, ", "] }")));
     }
 
     private static float scoreFirstRows(DenseNetwork network, RowBatch rows) {

@@ -1,5 +1,8 @@
 package dev.tuvalu.model.dense;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.IntStream;
+import dev.tuvalu.api.NumericValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -66,7 +69,39 @@ class BackwardPassTest {
         }
     }
 
-    /** Uses two blocks, because a block of one event has its own path. */
+    /** The number 9 lies a quarter of the way from the row of 7 to that of 15. */
+    @ParameterizedTest
+    @ValueSource(ints = {7, 16, 21})
+    void aNumberHasTheGradientsOfAListWithTheSameShares(int dimension) {
+        TestModel model = TestModel.parseConfig(
+                "model { features = [clip, amount], objectives = [a, b], dimension = %d }, features.amount.max_ids = 4".formatted(dimension));
+        DenseNetwork network = model.createRandomNetwork(random);
+        RowBatch rows = model.createRandomRows(ROW_COUNT, random);
+        var eventRows = new int[EVENT_COUNT][][];
+        Arrays.fill(eventRows, new int[][] {{0}, {3, 3, 3, 4}});
+        var numbers = new long[EVENT_COUNT];
+        Arrays.fill(numbers, NumericValues.encodeNumber(9));
+        RowIndexes numberIndexes = model.createRowIndexes(eventRows);
+        numberIndexes.addNumbers(1, numbers, null, EVENT_COUNT, Math::toIntExact);
+        IntStream.range(0, EVENT_COUNT).forEach(event -> labels.add(event & 3, 0, 1));
+        var fromNumbers = new RowGradients(model.schema());
+        var fromLists = new RowGradients(model.schema());
+        fromNumbers.growTo(ROW_COUNT);
+        fromLists.growTo(ROW_COUNT);
+
+        computeGradients(model, network, rows, numberIndexes, new DenseGradient(model.schema(), model.settings()), fromNumbers);
+        computeGradients(model, network, rows, model.createRowIndexes(eventRows), new DenseGradient(model.schema(), model.settings()), fromLists);
+
+        for (int row : new int[] {0, 3, 4}) {
+            int from = fromLists.getRowOffset(row);
+            int to = from + rows.getRowLength();
+            assertThat(Arrays.copyOfRange(fromNumbers.getValues(), from, to))
+                    .doesNotContain(0f)
+                    .containsExactly(Arrays.copyOfRange(fromLists.getValues(), from, to), within(1e-5f));
+        }
+    }
+
+    /** Uses two blocks, of which the second is shorter than a kernel's tile. */
     private void computeGradients(
             TestModel model,
             DenseNetwork network,

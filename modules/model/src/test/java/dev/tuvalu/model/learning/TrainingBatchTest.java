@@ -1,5 +1,6 @@
 package dev.tuvalu.model.learning;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.tuvalu.model.learning.TestTrainer.SCHEMA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -126,6 +127,12 @@ class TrainingBatchTest {
         }
         assertThat(actual).isEqualTo(expected);
         assertThat(listBatch.getKeys().getSize()).isEqualTo(4);
+    }
+
+    @Test
+    void refusesAListWithoutTrainedIds() {
+        assertThatThrownBy(() -> ModelSettings.fromConfig(TestTrainer.parseConfig("features.clip.trained_ids = 0")))
+                .hasMessage("features.clip.trained_ids is 0; expected at least 1");
     }
 
     @Test
