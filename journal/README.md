@@ -35,6 +35,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [The model's form and its kernels](model.md)
 - [An optimizer for summed, delayed gradients](optimizer.md)
 - [Wide schemas and rare objectives](priors.md)
+- [The model's kernels with the production schema](model-kernels.md)
 - [Numeric features](numeric-features.md)
 - [Features that need no tuning](scales.md)
 - [The stored schema and the new inputs](feature-schema.md)

@@ -1,6 +1,6 @@
 # Numeric features
 
-A duration could only be an ID. On 4,000 synthetic events whose label is `duration_ms < 30000`, the AUC was 0.47, without any hint.
+A duration could only be an ID. On 2,000 synthetic events whose label is `duration_ms < 30000`, the AUC was 0.47, without any hint. As a number it gives 0.9997.
 
 ## The encoding
 

@@ -1,8 +1,6 @@
 package dev.tuvalu.model;
 
 import static java.util.stream.Collectors.joining;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -16,6 +14,8 @@ import dev.tuvalu.model.math.VectorMath;
 import dev.tuvalu.model.row.RowIndexes;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -99,7 +99,9 @@ class ScorerTest {
     }
 
     static Stream<String> listWidestVariant() {
-        return Stream.of(IntStream.range(2, 64).mapToObj(feature -> "f" + feature).collect(joining(",", "model { dimension = 2, features = [user, clip, ", "] }")));
+        return Stream.of(IntStream.range(2, 64)
+                .mapToObj(feature -> "f" + feature)
+                .collect(joining(",", "model { dimension = 2, features = [user, clip, ", "] }")));
     }
 
     private static float scoreFirstRows(DenseNetwork network, RowBatch rows) {

@@ -1,11 +1,9 @@
 package dev.tuvalu.model.dense;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.IntStream;
-import dev.tuvalu.api.NumericValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.tuvalu.api.NumericValues;
 import dev.tuvalu.core.data.EventLabels;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.model.TestModel;
@@ -14,8 +12,10 @@ import dev.tuvalu.model.row.RowIndexes;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackwardPassTest {
     private static final int EVENT_COUNT = 5;
@@ -74,7 +74,8 @@ class BackwardPassTest {
     @ValueSource(ints = {7, 16, 21})
     void aNumberHasTheGradientsOfAListWithTheSameShares(int dimension) {
         TestModel model = TestModel.parseConfig(
-                "model { features = [clip, amount], objectives = [a, b], dimension = %d }, features.amount.max_ids = 4".formatted(dimension));
+                "model { features = [clip, amount], objectives = [a, b], dimension = %d }, features.amount.max_ids = 4"
+                        .formatted(dimension));
         DenseNetwork network = model.createRandomNetwork(random);
         RowBatch rows = model.createRandomRows(ROW_COUNT, random);
         var eventRows = new int[EVENT_COUNT][][];
@@ -89,8 +90,15 @@ class BackwardPassTest {
         fromNumbers.growTo(ROW_COUNT);
         fromLists.growTo(ROW_COUNT);
 
-        computeGradients(model, network, rows, numberIndexes, new DenseGradient(model.schema(), model.settings()), fromNumbers);
-        computeGradients(model, network, rows, model.createRowIndexes(eventRows), new DenseGradient(model.schema(), model.settings()), fromLists);
+        computeGradients(
+                model, network, rows, numberIndexes, new DenseGradient(model.schema(), model.settings()), fromNumbers);
+        computeGradients(
+                model,
+                network,
+                rows,
+                model.createRowIndexes(eventRows),
+                new DenseGradient(model.schema(), model.settings()),
+                fromLists);
 
         for (int row : new int[] {0, 3, 4}) {
             int from = fromLists.getRowOffset(row);

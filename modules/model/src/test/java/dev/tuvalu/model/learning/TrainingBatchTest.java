@@ -1,9 +1,9 @@
 package dev.tuvalu.model.learning;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.tuvalu.model.learning.TestTrainer.SCHEMA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.HashMultiset;
