@@ -190,7 +190,8 @@ class CutTest {
     @Test
     void cutSplitsNoEntryThatIsTrainedInParts() {
         // Each part waits for the commit of the previous one, so the shards are mostly inside an entry.
-var scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides("trainer.step_size=3KiB", "trainer.resend_buffer_size=1"));
+        var scenario = Scenario.startIdle(
+                ClusterSpec.DEFAULT.withOverrides("trainer.step_size=3KiB", "trainer.resend_buffer_size=1"));
         scenario.traffic.repeatAction(Duration.ofMillis(100), () -> {
             var _ = scenario.traffic.sendBatch(scenario.requests.drawBatch(200).build());
         });
