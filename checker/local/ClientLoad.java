@@ -7,6 +7,8 @@ import dev.tuvalu.client.EventSender;
 import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.client.ScoreRequestBuilder;
 import dev.tuvalu.client.TuvaluClient;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 
 /**
  * Sends events and scoring requests through the Java client, with its default settings, until its standard input ends. It exits with
@@ -18,12 +20,16 @@ private static final long FIRST_ID = 7_000_000_000_000L;
 private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
 private static final Duration MAX_WAIT = Duration.ofSeconds(10);
 
+/** gRPC would log a stack trace for each lookup of a restarting pod's name. */
+private static final Logger GRPC_LOGGER = Logger.getLogger("io.grpc");
+
 private final Map<String, LongAdder> callCounts = new ConcurrentSkipListMap<>();
 private final Map<String, LongAccumulator> maxMillis = new ConcurrentSkipListMap<>();
 private final Queue<String> failures = new ConcurrentLinkedQueue<>();
 private final Set<CompletableFuture<?>> pendingCalls = ConcurrentHashMap.newKeySet();
 
 void main(String[] arguments) throws Exception {
+    GRPC_LOGGER.setLevel(Level.SEVERE);
     var settings = ClientSettings.newBuilder(Files.readAllLines(Path.of(arguments[0])).getFirst()).build();
     Thread input = Thread.startVirtualThread(IO::readln);
     try (var client = TuvaluClient.connect(List.of(arguments).subList(1, arguments.length), settings);
@@ -47,7 +53,7 @@ void main(String[] arguments) throws Exception {
 private void startRound(TuvaluClient client, EventSender sender) {
     for (int index = 0; index < USER_COUNT; index++) {
         long id = FIRST_ID + index;
-        CompletableFuture<Token> token = sender.sendEvent("like", id, id, id, id);
+        CompletableFuture<Token> token = sender.sendEvent(index % 2 == 0 ? "like" : "skip", id, id, id, id);
         trackCall("sendEvent", token);
         if (index % 10 == 0) {
             trackCall("scoreCandidates", requestScores(client, createRequest(id), false));
