@@ -1,11 +1,14 @@
 package dev.tuvalu.simulation;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.v1.Release;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.simulation.history.PairCoverage.Mechanism;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** One random run: a cluster, traffic and faults that are all drawn from one seed, and then convergence. */
@@ -37,12 +40,24 @@ public final class SeededRun {
         return runSeed(seed, Recovery.DEFAULT, overrides);
     }
 
+    /** Runs one seed at the highest cluster version of {@code release}. {@code observer} gets the cluster before any time passes. */
+    public static Result runSeed(long seed, Release release, Consumer<SimulatedCluster> observer) {
+        return runSeed(seed, Recovery.DEFAULT, release, observer);
+    }
+
     static Result runSeed(long seed, Recovery recovery, String... overrides) {
+        return runSeed(seed, recovery, ClusterVersions.OWN_RELEASE, _ -> {}, overrides);
+    }
+
+    private static Result runSeed(
+            long seed, Recovery recovery, Release release, Consumer<SimulatedCluster> observer, String... overrides) {
         RandomGenerator random = new SplittableRandom(seed).split();
         ClusterSpec spec =
                 ClusterSpec.drawSpec(random).withZones(selectZoneCount(seed)).withOverrides(overrides);
         try {
-            return runCluster(new SimulatedCluster(seed, spec), recovery, seed % 2 != 0, seed % 3 == 0);
+            var cluster = new SimulatedCluster(seed, spec, release);
+            observer.accept(cluster);
+            return runCluster(cluster, recovery, seed % 2 != 0, seed % 3 == 0);
         } catch (RuntimeException | AssertionError error) {
             throw new AssertionError(
                     "Rerun with -Dsimulation.seed=%d: %s\n%s".formatted(seed, error.getMessage(), spec), error);

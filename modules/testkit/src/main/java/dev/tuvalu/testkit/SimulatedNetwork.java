@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -61,6 +62,7 @@ public final class SimulatedNetwork {
     private long maxDelayNanos = 500_000;
     private double lossProbability;
     private MessageListener messageListener = (_, _, _, _) -> {};
+    private BiConsumer<String, MessageLite> contentListener = (_, _) -> {};
 
     SimulatedNetwork(Simulator simulator) {
         this.simulator = simulator;
@@ -74,6 +76,17 @@ public final class SimulatedNetwork {
 
     public void setMessageListener(MessageListener messageListener) {
         this.messageListener = messageListener;
+    }
+
+    /** {@code contentListener} gets the method's name and each message of a call or a stream. */
+    public void setContentListener(BiConsumer<String, MessageLite> contentListener) {
+        this.contentListener = contentListener;
+    }
+
+    /** Reports a message that is about to be sent, and returns its size. */
+    int measureMessage(String methodName, MessageLite message) {
+        contentListener.accept(methodName, message);
+        return message.getSerializedSize();
     }
 
     public void setLossProbability(double lossProbability) {

@@ -61,7 +61,11 @@ final class SimulatedStream<S extends MessageLite, R> implements MessageStream<S
     public void send(S message) {
         SimulatedStream<?, S> target = requireNonNull(peer);
         if (!closed) {
-            sendSegment(sentCount++, message.getSerializedSize(), () -> target.deliverMessage(message), MAX_ATTEMPTS);
+            sendSegment(
+                    sentCount++,
+                    channel.network().measureMessage(channel.methodName(), message),
+                    () -> target.deliverMessage(message),
+                    MAX_ATTEMPTS);
         }
     }
 

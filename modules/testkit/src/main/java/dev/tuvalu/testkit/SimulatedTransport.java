@@ -41,7 +41,7 @@ final class SimulatedTransport implements Transport {
                     target,
                     address,
                     method.name(),
-                    response.getSerializedSize(),
+                    network.measureMessage(method.name(), response),
                     () -> ioLoop.execute(() -> result.complete(response)));
         }
 
@@ -86,7 +86,7 @@ final class SimulatedTransport implements Transport {
         if (network.isRequestDropped(address, request)) {
             return call.result;
         }
-        network.sendMessage(address, target, method.name(), request.getSerializedSize(), () -> {
+        network.sendMessage(address, target, method.name(), network.measureMessage(method.name(), request), () -> {
             SimulatedProcess process = network.getProcess(target);
             if (process.isAlive()) {
                 process.getTransport().acceptCall(call);
@@ -119,7 +119,7 @@ final class SimulatedTransport implements Transport {
         serverEnd.setPeer(clientEnd);
         clientEnd.bindTransport(this);
         clientEnd.setListener(listener);
-        clientEnd.sendOpening(firstMessage.getSerializedSize(), () -> {
+        clientEnd.sendOpening(network.measureMessage(method.name(), firstMessage), () -> {
             SimulatedProcess process = network.getProcess(target);
             if (process.isAlive()) {
                 process.getTransport().acceptStream(method, firstMessage, serverEnd);
