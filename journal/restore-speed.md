@@ -53,3 +53,33 @@ The window permits 90 operations/s, or 170 s for 206M rows, while an acknowledge
 the client hedges a call after 300 ms, so a longer queue would send operations twice.
 
 On the cluster, with 209M rows, a snapshot took 77 s and its restore 125 s. The estimate for the restore was 130 to 190 s.
+
+## Rows directly to the owners
+
+The next target was 10M rows/s on 32 cores. Through two logs a row is 114 bytes, which three storage nodes each write twice, to the journal and the entry log: 6.8 GB/s at that rate.
+
+| Option | Verdict |
+|---|---|
+| Write the segments as checkpoints of a new cluster | The same bytes as one log. It needs the cluster's secret, makes every copy reload, and must filter deletions and capacity a second way. Other layouts would keep the slow path. |
+| **Send each operation to its shard's owner, with a sequence number** | Chosen. One path for every layout, with the existing encoder. It removes ingest, the worker's split and the event log: 684 to 378 bytes of writes per row. |
+
+Three changes came with it, whose gains are counted and not timed separately.
+
+- No checkpoint starts for the log's size during a restore. It would have written most rows a second time.
+- An event count and an idle time take the bytes that their step needs, instead of 16: about 320 bytes of writes per row.
+- The encoder no longer boxes every row, or sorts the rows by idle time unless some do not fit.
+
+That still needs 3.2 GB/s for 10M rows/s. The one disk that all storage nodes of a local cluster share wrote 0.7 GB/s, which bounds it near 2.2M rows/s once the page cache
+is full. **The target is missed on such a machine**; a real cluster has a disk per storage node. Packing the weights' bits would save perhaps another quarter.
+
+In a profile of 16M rows, the owner's encoder took 4% of a trainer's CPU, applying steps 16%, and the JIT compilers 30%. A third of a replica's applying is the
+repeated growth of each segment's index. About 4 s of any restore are waits for the verdict's cache.
+
+One run each of `scripts/benchmarks/snapshot.sh 16000000 50000`, on 32 cores at a load average of 70 to 145 from other work. The builds also differ in other changes.
+
+| Build | Restore, s | Its CPU s: command, ingest, trainers, storage, replicas | Snapshot, s | Its command's CPU s | Freshness p99 meanwhile, ms |
+|---|--:|---|--:|--:|--:|
+| `8fd30dea` | 27.6 | 24, 85, 136, 49, 75 | 14.7 | 17 | 156 |
+| Direct rows, and snapshots at a cut | 24.8 | 26, 9, 116, 24, 64 | 26.6 | 58 | 197 |
+
+The restore takes a third less CPU, and the wall times say little. The snapshot's command now also rebuilds the tables and applies the steps, which made it slower at this size.
