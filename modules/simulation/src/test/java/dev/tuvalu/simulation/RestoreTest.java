@@ -286,6 +286,25 @@ class RestoreTest {
         assertThat(model.reportsIncompleteRestore()).isTrue();
     }
 
+    /** After a repair, a shard can replay a restore's beginning and finish from the event log, but not the operations between them. */
+    @Test
+    void shardThatLacksTheOperationsOfARestoreStaysIncompleteAfterItsFinish() throws IOException {
+        var fixture = new LifecycleFixture(directory);
+        Path empty = fixture.takeSnapshot();
+        fixture.scenario.trainRange(0, 100);
+        SimulatedModel model = fixture.createModel();
+        model.isLost = operation ->
+                operation.hasReplacedRange() && operation.getReplacedRange().getMinHash() == 0;
+
+        assertThatThrownBy(() -> fixture.restoreSnapshot(empty, model, DEFAULT_OPTIONS))
+                .hasMessageContaining("restore_incomplete");
+
+        assertThat(model.reportsIncompleteRestore()).isTrue();
+        fixture.restoreSnapshot(empty);
+        assertThat(model.reportsIncompleteRestore()).isFalse();
+        assertThat(fixture.readRows()).isEmpty();
+    }
+
     @Test
     void snapshotFailsIfAWholeRestoreRunsBetweenItsParts() throws IOException {
         var fixture = new LifecycleFixture(directory, "cluster.shards=1");

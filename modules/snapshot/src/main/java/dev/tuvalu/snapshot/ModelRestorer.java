@@ -265,6 +265,8 @@ public final class ModelRestorer {
     private void finishRestore() throws IOException {
         var finish = RowOperation.newBuilder().setRestorePhase(RestorePhase.RESTORE_PHASE_FINISH);
         snapshot.getOrigin().ifPresent(finish::setSnapshotOrigin);
+        writers.subList(0, plan.getTargetSchema().shardCount())
+                .forEach(writer -> finish.addFinalSequences(writer.getLastSequence()));
         sendOperation(finish);
         cluster.waitUntilVisible();
         readOwnLifecycle().checkNoIncompleteRestore();

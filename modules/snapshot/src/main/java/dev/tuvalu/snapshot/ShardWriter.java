@@ -47,6 +47,10 @@ final class ShardWriter {
         pendingCalls.add(new PendingCall(request, cluster.startRestoreRows(request)));
     }
 
+    synchronized long getLastSequence() {
+        return sequence;
+    }
+
     /** Returns a version that has every operation. */
     synchronized long waitUntilCommitted() {
         while (!pendingCalls.isEmpty()) {

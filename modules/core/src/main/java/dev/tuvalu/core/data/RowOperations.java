@@ -92,6 +92,9 @@ public final class RowOperations {
             if (operation.hasCarriedDeletions()) {
                 part.setCarriedDeletions(carriedDeletions.get(shard));
             }
+            if (operation.getFinalSequencesCount() > 0) {
+                part.addFinalSequences(operation.getFinalSequences(shard));
+            }
             parts.add(part);
         }
         parts.add(RowOperation.newBuilder());

@@ -29,6 +29,14 @@ public final class OperationValidator {
     /** Validates an operation for an event log. */
     public static void validateOperation(Schema schema, Config config, RowOperation operation) {
         validateMaximum("restore_sequence", operation.getRestoreSequence(), 0);
+        if (operation.getFinalSequencesCount() > 0) {
+            validateSize(
+                    "final_sequences",
+                    operation.getFinalSequencesCount(),
+                    operation.getRestorePhase() == RowOperation.RestorePhase.RESTORE_PHASE_FINISH
+                            ? schema.shardCount()
+                            : 0);
+        }
         validateSparseParts(schema, operation);
         if (operation.hasDenseModel()) {
             validateDenseModel(schema, ModelSettings.fromConfig(config), operation.getDenseModel());

@@ -1,5 +1,7 @@
 package dev.tuvalu.node.recovery;
 
+import com.google.common.collect.Lists;
+import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.controller.Controller;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Role;
@@ -86,7 +88,11 @@ final class ClusterRepair {
                 shard.getFindings().forEach(text -> findings.add(new Finding(text)));
                 findings.add(shard.describeSource());
                 findings.addAll(truncations);
-                if (shard.getSource() != ShardDiagnosis.Source.REMAINS && truncations.isEmpty()) {
+                if (mayLackRestoredRows(shard)) {
+                    findings.add(new Finding(
+                            "LOST: any rows that a restore wrote after that version, because no event log has them.",
+                            Loss.ROW_OPERATIONS));
+                } else if (shard.getSource() != ShardDiagnosis.Source.REMAINS && truncations.isEmpty()) {
                     findings.add(new Finding("The event logs retain what follows."));
                 }
                 lines.add(Finding.joinFindings("Shard " + shard.getShard(), findings));
@@ -139,6 +145,29 @@ final class ClusterRepair {
                 output.accept("Shard %d: %s".formatted(shard.getShard(), result));
             }
         }
+    }
+
+    /** Returns whether a restore was incomplete at {@code baseStep}, or one of {@code latestSteps} shows that it began later. */
+    static boolean precedesRestoredRows(Step baseStep, List<Step> latestSteps) {
+        OperationState base = baseStep.getOperationState();
+        return base.hasIncompleteRestore()
+                || latestSteps.stream()
+                        .anyMatch(latest -> latest.getOperationState().getRestoreId() != base.getRestoreId()
+                                && IntStream.range(0, latest.getWatermarksCount())
+                                        .anyMatch(partition -> latest.getWatermarks(partition)
+                                                > LogPosition.readWatermark(baseStep, partition)
+                                                        .offset()));
+    }
+
+    private boolean mayLackRestoredRows(ShardDiagnosis shard) {
+        return shard.getShard() != context.node().schema().getDenseShard()
+                && shard.getSource() != ShardDiagnosis.Source.REMAINS
+                && shard.getBaseStep()
+                        .filter(base ->
+                                base.getVersion() < shard.getLatestStep().getVersion() || shard.mayLackLatestStep())
+                        .filter(base ->
+                                precedesRestoredRows(base, Lists.transform(shards, ShardDiagnosis::getLatestStep)))
+                        .isPresent();
     }
 
     /** After a rollback, a loss may have left no evidence. */

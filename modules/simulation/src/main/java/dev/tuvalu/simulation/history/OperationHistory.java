@@ -11,13 +11,17 @@ import java.util.Set;
 /** The reference for the effect that each row operation must have on one shard, given those before it. */
 final class OperationHistory {
     private final Schema schema;
+    private final int shard;
     private final Set<RowKey> keysDeletedDuringRestore = new HashSet<>();
 
     /** 0 unless a restore is incomplete. */
     private long incompleteRestoreId;
 
-    OperationHistory(Schema schema) {
+    private long restoreSequence;
+
+    OperationHistory(Schema schema, int shard) {
         this.schema = schema;
+        this.shard = shard;
     }
 
     boolean hasIncompleteRestore() {
@@ -29,6 +33,7 @@ final class OperationHistory {
         RowOperation operation = batch.operation();
         if (operation.getRestorePhase() == RestorePhase.RESTORE_PHASE_BEGIN) {
             incompleteRestoreId = operation.getRestoreId();
+            restoreSequence = 0;
             keysDeletedDuringRestore.clear();
         }
         if (operation.getRestoreId() == 0) {
@@ -39,7 +44,10 @@ final class OperationHistory {
         if (operation.getRestoreId() != incompleteRestoreId) {
             return batch.withOperation(RowOperation.getDefaultInstance());
         }
-        if (operation.getRestorePhase() == RestorePhase.RESTORE_PHASE_FINISH) {
+        restoreSequence = Math.max(restoreSequence, operation.getRestoreSequence());
+        if (operation.getRestorePhase() == RestorePhase.RESTORE_PHASE_FINISH
+                && (shard >= operation.getFinalSequencesCount()
+                        || operation.getFinalSequences(shard) == restoreSequence)) {
             incompleteRestoreId = 0;
         }
         var rows = new RowValuesBuilder(schema.getTableDimension() + 1);

@@ -44,7 +44,7 @@ public final class ShardHistory {
 
     ShardHistory(int shard, Schema schema, @Nullable RowHistory rows) {
         int partitionCount = schema.partitionCount();
-        this.operations = new OperationHistory(schema);
+        this.operations = new OperationHistory(schema, shard);
         this.shard = shard;
         this.rows = rows;
         positionsByVersion.add(LogPosition.readWatermarks(Step.getDefaultInstance(), partitionCount));

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each step the {@link OperationState} of the previous one, begins and finishes restores, and discards the operations
- * of any restore but the incomplete one, and those that are repeated or out of sequence.
+ * of any restore but the incomplete one, those that are repeated or out of sequence, and a finish whose rows are missing.
  * All beginnings are in one partition, so the shards agree on the last of them.
  */
 record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder {
@@ -85,6 +85,10 @@ record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder
 
     private static boolean isDiscarded(RowOperation operation, OperationStateOrBuilder state) {
         if (operation.getRestoreSequence() != 0 && operation.getRestoreSequence() != state.getRestoreSequence() + 1) {
+            return true;
+        }
+        // A shard's part of a finish has only its own final sequence.
+        if (operation.getFinalSequencesCount() > 0 && operation.getFinalSequences(0) != state.getRestoreSequence()) {
             return true;
         }
         return operation.getRestoreId() != 0
