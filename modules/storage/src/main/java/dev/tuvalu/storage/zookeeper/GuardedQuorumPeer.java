@@ -317,23 +317,25 @@ final class GuardedQuorumPeer extends QuorumPeer {
                 return null;
             }
             ByteBuffer content = PrivateFields.readField(message, "buffer", ByteBuffer.class);
-            checkPeerVersion(content);
+            int finalizedVersion = ElectionTrailer.decodeFinalizedVersion(content);
+            if (!guard.hasServed()) {
+                checkPeerVersion(finalizedVersion);
+            }
             boolean isAccepted = ElectionTrailer.decodeTrailer(content)
                     .map(this::recordTrailer)
                     .orElse(false);
+            if (isAccepted) {
+                checkPeerVersion(finalizedVersion);
+            }
             return isAccepted && content.capacity() > ElectionTrailer.SIZE_BYTES ? message : null;
         }
 
-        /** Keeps an older release on an empty or old disk out of the quorum. A server that has joined learns the version from the placement. */
-        private void checkPeerVersion(ByteBuffer message) {
+        /** Keeps an older release out of the quorum. A server with data believes only the peers of its own cluster. */
+        private void checkPeerVersion(int finalizedVersion) {
             try {
-                if (!guard.hasServed()) {
-                    ClusterVersions.checkSupport(
-                            ClusterVersions.OWN_RELEASE,
-                            VersionState.newBuilder()
-                                    .setFinalized(ElectionTrailer.decodeFinalizedVersion(message))
-                                    .build());
-                }
+                ClusterVersions.checkSupport(
+                        ClusterVersions.OWN_RELEASE,
+                        VersionState.newBuilder().setFinalized(finalizedVersion).build());
             } catch (UnsupportedVersionException e) {
                 FatalErrors.haltProcess(e);
             }

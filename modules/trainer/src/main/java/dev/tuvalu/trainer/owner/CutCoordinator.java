@@ -31,8 +31,8 @@ import java.util.stream.IntStream;
  * </ol>
  *
  * <p>Some shard has already taken every push below the target, so the workers have sent it to all. That shard had also taken the
- * push's {@code after_offsets}, so those are below the target too. An owner therefore waits for no event log, no backlog and no
- * cycle. Nothing is stored, and the {@link CutHold} of each owner times out by itself, so a coordinator may fail at any time.
+ * push's {@code after_offsets}, so those are below the target too. An owner therefore waits only for pushes that were
+ * sent, and never in a cycle. Nothing is stored, and the {@link CutHold} of each owner times out by itself, so a coordinator may fail at any time.
  */
 public record CutCoordinator(NodeContext context, Cluster cluster) {
     static final RpcMethod<AlignRequest, AlignResponse> ALIGN_SHARD = new RpcMethod<>(
