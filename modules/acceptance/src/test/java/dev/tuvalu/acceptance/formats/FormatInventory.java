@@ -11,6 +11,7 @@ import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.runtime.RpcMethod;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -78,6 +79,8 @@ final class FormatInventory {
                 inventory.addClass(type.load());
             }
         }
+        // Event logs and pushes hold this message in a bytes field.
+        inventory.addMessage(RowOperation.getDescriptor());
         inventory.addSources();
         LIBRARY_JAR
                 .matcher(System.getProperty("java.class.path"))
