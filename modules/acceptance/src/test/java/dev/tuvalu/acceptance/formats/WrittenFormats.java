@@ -6,6 +6,7 @@ import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.controller.proto.StoredPlan;
 import dev.tuvalu.core.proto.EventEntry;
 import dev.tuvalu.core.storage.LedgerStore.LabeledLedger;
@@ -88,6 +89,8 @@ final class WrittenFormats {
                     if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
                             || field.getJavaType() == FieldDescriptor.JavaType.ENUM) {
                         addValue(fieldValue);
+                    } else if (field.getName().equals("row_operation")) {
+                        addValue(StoredMessages.parseMessage(field.getName(), RowOperation.parser(), (ByteString) fieldValue));
                     }
                 });
             case List<?> elements -> elements.forEach(this::addValue);
