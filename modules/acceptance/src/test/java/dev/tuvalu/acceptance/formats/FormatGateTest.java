@@ -25,7 +25,11 @@ class FormatGateTest {
                 FormatBaseline.readFile(ClusterVersions.MAX_VERSION).entries().keySet();
         Set<String> newestWrittenKeys = listWrittenKeys(ClusterVersions.MAX_VERSION);
         assertThat(newestWrittenKeys)
-                .contains("call:Heartbeat", "field:tuvalu.internal.EventEntry#1", "field:tuvalu.internal.StoredPlan#1", "field:tuvalu.v1.RowOperation#2");
+                .contains(
+                        "call:Heartbeat",
+                        "field:tuvalu.internal.EventEntry#1",
+                        "field:tuvalu.internal.StoredPlan#1",
+                        "field:tuvalu.v1.RowOperation#2");
         assertThat(Sets.difference(newestWrittenKeys, newestKeys))
                 .as("Written, but not recorded; see FormatBaselineTest")
                 .isEmpty();

@@ -90,7 +90,8 @@ final class WrittenFormats {
                             || field.getJavaType() == FieldDescriptor.JavaType.ENUM) {
                         addValue(fieldValue);
                     } else if (field.getName().equals("row_operation")) {
-                        addValue(StoredMessages.parseMessage(field.getName(), RowOperation.parser(), (ByteString) fieldValue));
+                        addValue(StoredMessages.parseMessage(
+                                field.getName(), RowOperation.parser(), (ByteString) fieldValue));
                     }
                 });
             case List<?> elements -> elements.forEach(this::addValue);
