@@ -3,6 +3,7 @@ package dev.tuvalu.shard.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import java.time.Duration;
 import java.util.Arrays;
@@ -43,6 +44,7 @@ class ReadRowsCodecTest {
         expected[3 * rowLength - 1] = 1001;
         assertThat(response.getWeights().size()).isEqualTo(2 * expectedRowBytes);
         assertThat(read.getRows().getPresence()).containsExactly(false, true, true);
-        assertThat(read.getRows().getWeights()).isEqualTo(expected);
+        assertThat(read.getRows().getWeights())
+                .isEqualTo(Arrays.copyOf(expected, expected.length + RowBatch.PADDING_WEIGHTS));
     }
 }
