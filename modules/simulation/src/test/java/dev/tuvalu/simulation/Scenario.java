@@ -16,6 +16,7 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.shard.proto.AwaitVersionRequest;
 import dev.tuvalu.shard.proto.FollowRequest;
 import dev.tuvalu.shard.proto.ReadStepsRequest;
 import dev.tuvalu.testkit.SimulatedNetwork;
@@ -192,6 +193,9 @@ final class Scenario {
         network.dropRequests(
                 replica.getProcess(),
                 request -> (request instanceof FollowRequest follow && follow.getShard() == shard)
+                        || (request instanceof AwaitVersionRequest poll
+                                && poll.getWithSteps()
+                                && poll.getShard() == shard)
                         || (request instanceof ReadStepsRequest read && read.getShard() == shard));
     }
 
