@@ -126,7 +126,7 @@ public final class Ranker {
             ScoreRequest request, float[] scores, int candidateCount, ScoreResponse.Builder response) {
         int resultCount = Rankings.countResults(request, candidateCount);
         if (request.hasTopK()) {
-            selector.selectTop(scores, candidateCount, resultCount, indexes);
+            selector.selectTop(scores, predictions, candidateCount, resultCount, indexes);
             for (int rank = 0; rank < resultCount; rank++) {
                 response.addIndexes(indexes[rank]);
             }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.Explanation;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
@@ -11,8 +12,10 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.Rankings;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.ModelShape;
 import dev.tuvalu.model.TestModel;
 import dev.tuvalu.model.dense.DenseNetwork;
+import dev.tuvalu.model.dense.LabelWeights;
 import dev.tuvalu.model.row.RowIndexes;
 import dev.tuvalu.model.skip.TestReactions;
 import java.util.Arrays;
@@ -36,11 +39,11 @@ class RankerTest {
     private static final class Fixture {
         final TestModel model;
         final Ranker ranker;
-        final DenseNetwork network;
         final RowBatch rows;
         final KeyBatch keys = new KeyBatch();
         final int[][][] eventRows;
         final RowIndexes rowIndexes;
+        DenseNetwork network;
 
         Fixture(String overrides) {
             var random = new Random(1);
@@ -114,6 +117,26 @@ class RankerTest {
         assertThat(sortCandidates(Comparator.comparingDouble(candidate -> -response.getScores(candidate))))
                 .isEqualTo(sortCandidates(Comparator.comparingInt(fixture::getDepth)
                         .thenComparingDouble(candidate -> -response.getPredictions(candidate))));
+    }
+
+    @Test
+    void topKOrdersEqualDemotedScoresByPrediction() {
+        var fixture = new Fixture(WATCH);
+        // A low bias of hate gives predictions that differ by less than the precision of their demoted scores.
+        var shape = new ModelShape(fixture.model.schema(), fixture.model.settings());
+        float[] parameters = fixture.network.getParameters().clone();
+        parameters[shape.getGlobalBiasOffset(2)] = -15;
+        fixture.network = new DenseNetwork(shape, parameters, new LabelWeights(3), ByteString.EMPTY);
+        var request = ScoreRequest.newBuilder().putAllObjectiveWeights(Map.of("hate", -1e6f));
+        ScoreResponse all = fixture.rankCandidates(request, 5, 7);
+
+        ScoreResponse top = fixture.rankCandidates(request.setTopK(CANDIDATE_COUNT), 5, 7);
+
+        assertThat(top.getScoresList().stream().distinct().count())
+                .isLessThan(top.getPredictionsList().stream().distinct().count());
+        assertThat(top.getIndexesList())
+                .isEqualTo(sortCandidates(Comparator.comparingInt(fixture::getDepth)
+                        .thenComparingDouble(candidate -> -all.getPredictions(candidate))));
     }
 
     @Test

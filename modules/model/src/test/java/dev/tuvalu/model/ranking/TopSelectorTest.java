@@ -14,19 +14,21 @@ class TopSelectorTest {
         var selector = new TopSelector();
         for (int trial = 0; trial < 2000; trial++) {
             var scores = new float[1 + random.nextInt(70)];
+            var predictions = new float[scores.length];
             for (int index = 0; index < scores.length; index++) {
+                predictions[index] = random.nextInt(-1, 2);
                 scores[index] = random.nextBoolean()
                         ? random.nextInt(3) * (random.nextBoolean() ? 1f : -1f)
                         : Math.scalb(random.nextFloat(-1, 1), random.nextInt(-140, 60));
             }
             var indexes = new int[1 + random.nextInt(scores.length)];
 
-            selector.selectTop(scores, scores.length, indexes.length, indexes);
+            selector.selectTop(scores, predictions, scores.length, indexes.length, indexes);
 
             assertThat(indexes)
                     .containsExactly(IntStream.range(0, scores.length)
                             .boxed()
-                            .sorted(Comparator.comparingDouble(index -> 0f - scores[index]))
+                            .sorted(Comparator.<Integer>comparingDouble(index -> 0f - scores[index]).thenComparingDouble(index -> 0f - predictions[index]))
                             .limit(indexes.length)
                             .mapToInt(Integer::intValue)
                             .toArray());
