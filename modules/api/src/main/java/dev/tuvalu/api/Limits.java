@@ -1,5 +1,7 @@
 package dev.tuvalu.api;
 
+import java.util.Optional;
+
 /** The size limits of the public interface. A schema with wide rows has lower counts, which the topology lists. */
 public final class Limits {
     public static final int MAX_EVENTS = 50_000;
@@ -56,5 +58,16 @@ public final class Limits {
 
     public static boolean isValidWeight(float weight) {
         return weight > 0 && weight <= MAX_WEIGHT;
+    }
+
+    /**
+     * Checks the product of an event's valid {@code weight} and an objective's valid {@code factor}, rounded to a float as in training. The
+     * result completes a sentence about the factor.
+     */
+    public static Optional<String> findWeightProductProblem(float weight, float factor) {
+        return isValidWeight(weight * factor)
+                ? Optional.empty()
+                : Optional.of("times the weight %s is %s as a 32-bit float; expected %s"
+                        .formatted(weight, weight * factor, WEIGHT_RANGE));
     }
 }

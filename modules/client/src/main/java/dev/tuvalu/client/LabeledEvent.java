@@ -41,6 +41,10 @@ public record LabeledEvent(
                 label));
         weights.forEach((objective, factor) -> checkArgument(
                 Limits.isValidWeight(factor), "weights.%s is %s; expected %s", objective, factor, Limits.WEIGHT_RANGE));
+        weights.forEach((objective, factor) -> Limits.findWeightProductProblem(weight, factor)
+                .ifPresent(problem -> {
+                    throw new IllegalArgumentException("weights." + objective + " " + problem);
+                }));
         labels = ImmutableMap.copyOf(labels);
         weights = ImmutableMap.copyOf(weights);
     }

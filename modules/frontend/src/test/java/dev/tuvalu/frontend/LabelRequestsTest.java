@@ -64,6 +64,7 @@ class LabelRequestsTest {
             'labels': {'like': 2} | events[0].labels.like: is 2; expected false, true or a number from 0 to 1, because objectives.like.max_value
             'labels': {'like': 1}, 'weights': {'like': 0} | events[0].weights.like: is 0
             'labels': {'like': 1}, 'weights': {'share': 2} | events[0].weights.share: unknown field
+            'labels': {'like': 1}, 'weights': {'like': 1e6}, 'weight': 2 | events[0].weights.like: times the weight 2.0 is 2000000.0
             'labels': {'like': 1}, 'late': 'yes' | events[0].late: is
             'late': true | events[0]: is late and has no label
             'late': true, 'labels': {'like': null} | events[0]: is late and has no label
@@ -89,6 +90,7 @@ class LabelRequestsTest {
         assertRefused(batch -> batch.getLabelsBuilder(0).clearNumbers(), "events[1].labels.watch: is 3");
         assertRefused(batch -> batch.getLabelsBuilder(0).clearValues(), "events[0]: has both");
         assertRefused(batch -> batch.getLabelsBuilder(1).setWeights(2, Float.NaN), "events[2].weights.like: is NaN");
+        assertRefused(batch -> batch.addAllWeights(List.of(1f, 1e6f, 1f)), "events[1].weights.like: times the weight");
         assertRefused(batch -> batch.getLabelsBuilder(1).addWeights(1), "labels.like.weights: has 4 values");
         assertRefused(
                 batch -> batch.setLate(ByteString.copyFrom(new byte[] {1, 0, 0})),
@@ -109,6 +111,10 @@ class LabelRequestsTest {
                 .hasMessageContaining("expected labels");
         assertThatThrownBy(() -> new LabeledEvent(values, "like").withWeights(Map.of("like", 0)))
                 .hasMessageStartingWith("weights.like is 0");
+        assertThatThrownBy(() -> new LabeledEvent(values, "like")
+                        .withWeights(Map.of("like", 1e-30))
+                        .withWeight(1e-30f))
+                .hasMessageStartingWith("weights.like times the weight");
     }
 
     private static void assertRefused(Consumer<SendEventsRequest.Builder> change, String expectedMessage) {

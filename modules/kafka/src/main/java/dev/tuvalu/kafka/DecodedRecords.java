@@ -1,6 +1,7 @@
 package dev.tuvalu.kafka;
 
 import com.google.common.collect.Lists;
+import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.Topology;
@@ -12,9 +13,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The records of a range of offsets.
@@ -24,6 +29,12 @@ import org.apache.kafka.common.KafkaException;
  */
 record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidRecords, int droppedCount) {
     private static final byte[] EMPTY_VALUE = {};
+    private static final Logger LOGGER = LoggerFactory.getLogger(DecodedRecords.class);
+
+    /** Bounds the log and the memory for records whose keys are data. */
+    private static final int MAX_LOGGED_FIELDS = 100;
+
+    private static final Set<String> loggedFields = ConcurrentHashMap.newKeySet();
 
     interface Decoder {
         DecodedRecords decodeRecords(SourceRange range, List<ConsumerRecord<byte[], byte[]>> records);
@@ -42,6 +53,7 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
         if (!topology.getActionLabelsMap().equals(cachedTopology.getActionLabelsMap())) {
             result = decodeValues(topology, records);
         }
+        result.ignoredFields().forEach(path -> logIgnoredField(path, topology));
         var invalid = new ArrayList<InvalidRecord>();
         var valid = new ArrayList<ConsumerRecord<byte[], byte[]>>(records.size());
         for (int index = 0; index < records.size(); index++) {
@@ -70,6 +82,17 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
         return new JsonEventDecoder(topology)
                 .decodeEvents(
                         Lists.transform(records, record -> Objects.requireNonNullElse(record.value(), EMPTY_VALUE)));
+    }
+
+    /** Logs each {@code path} once per process. */
+    private static void logIgnoredField(String path, Topology topology) {
+        String quotedPath = ErrorMessages.quoteValue(path);
+        if (loggedFields.size() < MAX_LOGGED_FIELDS && loggedFields.add(quotedPath)) {
+            LOGGER.warn(
+                    "Ignoring the field {} of records; expected labels.NAME or weights.NAME with a NAME of model.objectives, which is {}",
+                    quotedPath,
+                    Schema.fromTopology(topology).objectives());
+        }
     }
 
     private static void checkDeletionsAreRecorded(DeletionSet deletions, ConsumerRecord<byte[], byte[]> record) {

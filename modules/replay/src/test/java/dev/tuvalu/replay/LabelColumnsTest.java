@@ -108,6 +108,50 @@ class LabelColumnsTest {
                 .withMessageContaining(expectedMessage);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"1e6,2", "1e-44,1e-44"})
+    void refusesAWeightProductOutsideTheRange(String weights) {
+        assertThatIOException()
+                .isThrownBy(() -> replayText("user,clip,like,weight,weight_like\n1,2,1," + weights))
+                .withMessageContainingAll("(weight_like)", "times the weight");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            weight_lik  | 10                     | weight_lik
+            weights.lik | 10                     | weights.lik
+            labels.lik  | 1                      | labels.lik
+            weights     | {'like': 2, 'lik': 10} | weights.lik
+            """)
+    void notesAColumnOfAnUnknownObjective(String header, String value, String expectedName) throws IOException {
+        assertThat(listNotices("user\tclip\tlike\t" + header + "\n1\t2\t1\t" + value, Map.of()))
+                .anyMatch(notice -> notice.contains("[\"" + expectedName + "\"], which belong to no objective"));
+    }
+
+    @Test
+    void notesJsonFieldsOfAnUnknownObjective() throws IOException {
+        String text = "{'user': 1, 'clip': 2, 'labels': {'like': 1, 'buy': 0}, 'weights': {'lik': 10}}";
+
+        assertThat(listNotices(text.replace('\'', '"'), Map.of()))
+                .anyMatch(notice -> notice.contains("[\"labels.buy\", \"weights.lik\"]"));
+    }
+
+    @Test
+    void notesTheWeightOfAMappedLabelColumnUnlessItIsMapped() throws IOException {
+        String text = "user,clip,is_like,weight_is_like,weight_watch\n1,2,1,10,3";
+
+        assertThat(listNotices(text, Map.of("like", "is_like")))
+                .anyMatch(notice -> notice.contains("[\"weight_is_like\"]"));
+        assertThat(listNotices(text, Map.of("like", "is_like", "weight_like", "weight_is_like", "weight_watch", "")))
+                .noneMatch(notice -> notice.contains("no objective"));
+    }
+
+    private List<String> listNotices(String text, Map<String, String> columnNames) throws IOException {
+        try (var history = loadFile(writeFile(text), SCHEMA, columnNames)) {
+            return history.getSummary().notices();
+        }
+    }
+
     private SendEventsRequest replayText(String text) throws IOException {
         return replayFile(writeFile(text), SCHEMA, Map.of());
     }
@@ -118,10 +162,15 @@ class LabelColumnsTest {
 
     private static SendEventsRequest replayFile(Path file, EventSchema schema, Map<String, String> columnNames)
             throws IOException {
-        var options = new InputOptions(
-                columnNames, List.of(), true, false, InputOptions.Values.DEFAULTS, InputOptions.Events.DEFAULTS);
-        try (var history = SortedEvents.loadFiles(List.of(file), schema, options)) {
+        try (var history = loadFile(file, schema, columnNames)) {
             return ReplayedBatches.listBatches(history).getFirst();
         }
+    }
+
+    private static SortedEvents loadFile(Path file, EventSchema schema, Map<String, String> columnNames)
+            throws IOException {
+        var options = new InputOptions(
+                columnNames, List.of(), true, false, InputOptions.Values.DEFAULTS, InputOptions.Events.DEFAULTS);
+        return SortedEvents.loadFiles(List.of(file), schema, options);
     }
 }

@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Decodes events that are separate JSON documents, by the rules of {@code POST /v1/events}, except that unknown fields are ignored. Thread-safe. */
 public final class JsonEventDecoder {
@@ -19,8 +21,11 @@ public final class JsonEventDecoder {
      *
      * @param events those of the valid documents, without a batch ID
      * @param errors the message of each invalid document, by its index
+     * @param ignoredFields the paths of the valid documents' labels and weights that belong to no objective, up to a limit
      */
-    public record Result(SendEventsRequest events, SortedMap<Integer, String> errors) {}
+    public record Result(SendEventsRequest events, SortedMap<Integer, String> errors, Set<String> ignoredFields) {}
+
+    private static final int MAX_IGNORED_FIELDS = 16;
 
     private final Schema schema;
     private final List<String> fieldNames;
@@ -36,10 +41,11 @@ public final class JsonEventDecoder {
     public Result decodeEvents(List<byte[]> documents) {
         var errors = new TreeMap<Integer, String>();
         var validDocuments = new ArrayList<byte[]>(documents.size());
+        var ignoredFields = new TreeSet<String>();
         JsonEvents events = createEvents();
         for (int index = 0; index < documents.size(); index++) {
             try {
-                readDocument(documents.get(index), events);
+                readDocument(documents.get(index), events, ignoredFields);
                 validDocuments.add(documents.get(index));
             } catch (IOException | TuvaluException error) {
                 errors.put(index, String.valueOf(error.getMessage()));
@@ -47,24 +53,31 @@ public final class JsonEventDecoder {
                 events = createEvents();
             }
         }
-        return new Result(
-                errors.isEmpty()
-                        ? events.buildRequest().build()
-                        : decodeEvents(validDocuments).events(),
-                errors);
+        if (errors.isEmpty()) {
+            return new Result(events.buildRequest().build(), errors, ignoredFields);
+        }
+        Result valid = decodeEvents(validDocuments);
+        return new Result(valid.events(), errors, valid.ignoredFields());
     }
 
     private JsonEvents createEvents() {
         return new JsonEvents(schema, fieldNames, validator);
     }
 
-    private static void readDocument(byte[] document, JsonEvents events) throws IOException {
+    private static void readDocument(byte[] document, JsonEvents events, Set<String> ignoredFields) throws IOException {
         JsonReader.decodeBody(
                 new ByteArrayInputStream(document),
                 reader -> {
                     events.readEvent(reader);
                     return events;
                 },
-                /* skipsUnknownFields= */ true);
+                path -> {
+                    if (ignoredFields.size() < MAX_IGNORED_FIELDS
+                            && (path.startsWith("labels.")
+                                    || path.startsWith("weights.")
+                                    || path.startsWith("weight_"))) {
+                        ignoredFields.add(path);
+                    }
+                });
     }
 }

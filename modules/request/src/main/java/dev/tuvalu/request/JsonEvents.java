@@ -7,6 +7,7 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.request.JsonReader.Fields;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads the event objects of one request. Not thread-safe. */
@@ -24,6 +25,8 @@ final class JsonEvents {
     private boolean hasLabel;
     private boolean isLate;
     private float weight;
+    /** By objective. */
+    private final float[] weightFactors;
 
     /** {@code fieldNames} is the result of {@link #listFieldNames}. */
     JsonEvents(Schema schema, List<String> fieldNames, RequestValidator validator) {
@@ -38,6 +41,7 @@ final class JsonEvents {
                         : fieldNames.get(field).equals("action")
                                 && schema.objectives().isEmpty());
         labelFields = new Fields(schema.objectives(), 0);
+        weightFactors = new float[schema.objectives().size()];
     }
 
     /** Returns the features, then the other fields whose names no feature has. */
@@ -53,9 +57,14 @@ final class JsonEvents {
         hasLabel = false;
         isLate = false;
         weight = 1;
+        Arrays.fill(weightFactors, 1);
         reader.readObject(fields, field -> readField(reader, field));
         if (isLate && !hasLabel) {
             throw OutcomeValidator.createLateError(reader.getPath());
+        }
+        for (int objective = 0; objective < weightFactors.length; objective++) {
+            String name = schema.objectives().get(objective);
+            OutcomeValidator.validateWeightProduct(outcomes.getEventCount(), name, weight, weightFactors[objective]);
         }
         outcomes.addLateFlag(isLate);
         OutcomeValidator.validateOutcome(outcomes.getEventCount(), !action.equals(EventOutcomes.NO_ACTION), hasLabel);
@@ -88,10 +97,7 @@ final class JsonEvents {
             case "labels" -> reader.readObject(labelFields, objective -> readLabel(reader, objective));
             case "skip" -> outcomes.addSkipFlag(reader.readFlag());
             case "late" -> isLate = reader.readFlag();
-            case "weights" ->
-                reader.readObject(
-                        labelFields,
-                        objective -> outcomes.addWeight(schema.objectives().get(objective), reader.readWeight()));
+            case "weights" -> reader.readObject(labelFields, objective -> readWeightFactor(reader, objective));
             case "weight" -> weight = reader.readWeight();
             // The objects of event files have a timestamp, but events train in order of arrival.
             default -> reader.skipScalar();
@@ -104,6 +110,11 @@ final class JsonEvents {
         if (action.equals(EventOutcomes.NO_ACTION) || !outcomes.hasActionName(action)) {
             validator.validateAction(action, reader.getPath());
         }
+    }
+
+    private void readWeightFactor(JsonReader reader, int objective) throws IOException {
+        weightFactors[objective] = reader.readWeight();
+        outcomes.addWeight(schema.objectives().get(objective), weightFactors[objective]);
     }
 
     private void readLabel(JsonReader reader, int objective) throws IOException {

@@ -20,7 +20,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A strict streaming reader of one request body. Each read method consumes the value at the current token. Every error
@@ -68,21 +70,23 @@ public final class JsonReader {
     }
 
     private final JsonParser parser;
-    private final boolean skipsUnknownFields;
+    /** Receives the path of each unknown field, which is then skipped. Null if such a field is an error. */
+    private final @Nullable Consumer<String> unknownFieldListener;
 
-    private JsonReader(JsonParser parser, boolean skipsUnknownFields) {
+    private JsonReader(JsonParser parser, @Nullable Consumer<String> unknownFieldListener) {
         this.parser = parser;
-        this.skipsUnknownFields = skipsUnknownFields;
+        this.unknownFieldListener = unknownFieldListener;
     }
 
     public static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder) throws IOException {
-        return decodeBody(body, decoder, /* skipsUnknownFields= */ false);
+        return decodeBody(body, decoder, /* unknownFieldListener= */ null);
     }
 
-    static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder, boolean skipsUnknownFields) throws IOException {
+    static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder, @Nullable Consumer<String> unknownFieldListener)
+            throws IOException {
         boolean isAccepted = false;
         try (JsonParser parser = sharedFactory.createParser(body)) {
-            var reader = new JsonReader(parser, skipsUnknownFields);
+            var reader = new JsonReader(parser, unknownFieldListener);
             try {
                 parser.nextToken();
                 Q request = decoder.readRequest(reader);
@@ -122,10 +126,11 @@ public final class JsonReader {
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             int field = fields.names.indexOf(name);
             if (field < 0) {
-                // A label in another letter case is a mistake, and would be lost without a report.
-                if (skipsUnknownFields
-                        && (parser.getParsingContext().getParent().inRoot()
-                                || fields.names.stream().noneMatch(name::equalsIgnoreCase))) {
+                boolean isTopLevel = parser.getParsingContext().getParent().inRoot();
+                // A label in another letter case is a mistake.
+                if (unknownFieldListener != null
+                        && (isTopLevel || fields.names.stream().noneMatch(name::equalsIgnoreCase))) {
+                    unknownFieldListener.accept(isTopLevel ? name : getPath());
                     parser.nextToken();
                     parser.skipChildren();
                     continue;

@@ -45,6 +45,19 @@ record OutcomeValidator(Schema schema, Optional<Set<String>> actionNames) {
             }
         }
         validateWeights("weights", "weight", request.getWeightsCount(), request::getWeights, eventCount);
+        for (LabelColumn labels : request.getLabelsList()) {
+            for (int event = 0; event < Math.min(labels.getWeightsCount(), request.getWeightsCount()); event++) {
+                validateWeightProduct(
+                        event, labels.getObjective(), request.getWeights(event), labels.getWeights(event));
+            }
+        }
+    }
+
+    static void validateWeightProduct(int event, String objective, float weight, float factor) {
+        Optional<String> problem = Limits.findWeightProductProblem(weight, factor);
+        if (problem.isPresent()) {
+            throw createInvalidArgument("events[%d].weights.%s".formatted(event, objective), problem.get());
+        }
     }
 
     /** An action would not tell which labels its earlier event had as 0. */

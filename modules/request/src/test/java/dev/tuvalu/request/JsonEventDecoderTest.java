@@ -85,10 +85,33 @@ class JsonEventDecoderTest {
 
     @Test
     void ignoresAnUnknownLabelBesideAKnownOne() {
-        assertThat(decodeEvents(LABELED.replace("'like'", "'buy': 1, 'like'"))).isEqualTo(decodeEvents(LABELED));
+        assertThat(decodeEvents(LABELED.replace("'like'", "'buy': 1, 'like'")).events())
+                .isEqualTo(decodeEvents(LABELED).events());
         assertThat(decodeEvents(LABELED.replace("'like'", "'buy'"), LABELED.replace("'like'", "'Finish': 1, 'like'"))
                         .errors())
                 .containsOnlyKeys(0, 1);
+    }
+
+    @Test
+    void reportsIgnoredLabelsAndWeights() {
+        String extended = LABELED.replace("'like'", "'buy': 1, 'like'")
+                .replace("'late'", "'weights': {'lik': 10}, 'weight_like': 2, 'device': 1, 'late'");
+
+        JsonEventDecoder.Result result = decodeEvents(extended, "{'weights': {'share': 2}}");
+
+        assertThat(result.events()).isEqualTo(decodeEvents(LABELED).events());
+        assertThat(result.ignoredFields()).containsExactly("labels.buy", "weight_like", "weights.lik");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1e6, 2", "1e-44, 1e-44"})
+    void weightProductOutsideTheRangeIsInvalid(String weight, String factor) {
+        String invalid = LABELED.replace("'weight': 2.5", "'weights': {'like': " + factor + "}, 'weight': " + weight);
+
+        JsonEventDecoder.Result result = decodeEvents(invalid, LABELED);
+
+        assertThat(result.errors()).containsOnlyKeys(0);
+        assertThat(result.errors().get(0)).contains("weights.like: times the weight");
     }
 
     /** A batch that ingest refused would block its Kafka partition. */

@@ -50,8 +50,8 @@ final class LabelsParser {
         List<String> tokens = TOKENS.splitToList(text);
         for (int index = 0; index < tokens.size(); index++) {
             int column = object.findFieldColumn(tokens.get(index), columns);
+            String value = index + 1 < tokens.size() ? tokens.get(index + 1) : "";
             if (column >= 0) {
-                String value = index + 1 < tokens.size() ? tokens.get(index + 1) : "";
                 boolean isNull = IdParser.NULL_MARKERS.contains(value);
                 checkArgument(
                         (isNull || !Float.isNaN(parseLabel(value))) && !values.containsKey(column),
@@ -59,6 +59,10 @@ final class LabelsParser {
                         tokens.get(index),
                         object.objectName());
                 values.put(column, isNull ? "" : value);
+            } else if (Float.isNaN(parseLabel(tokens.get(index)))
+                    && !IdParser.NULL_MARKERS.contains(tokens.get(index))
+                    && !Float.isNaN(parseLabel(value))) {
+                columns.recordUnknownField(object, tokens.get(index));
             }
         }
         return values;

@@ -59,6 +59,9 @@ record OutcomeColumns(int action, ObjectiveColumns labels, int weight, Objective
                                 objective -> addIgnorableColumn.applyAsInt(formatWeightField(objective)))),
                 addIgnorableColumn.applyAsInt(SKIP),
                 addIgnorableColumn.applyAsInt(LATE));
+        columns.setWeightNameFilter(name -> !schema.objectives().isEmpty()
+                && name.startsWith(formatWeightField(""))
+                && !columnNames.containsKey(name));
         columns.addObject(result.labels);
         columns.addObject(result.weights);
         if (result.labels.objectColumn() >= 0) {

@@ -83,7 +83,7 @@ final class OutcomeParser {
     Event.Outcome parseOutcome(RecordReader record) throws InvalidRowException {
         try {
             float weight = parseWeight(record);
-            ImmutableDoubleArray objectiveWeights = parseObjectiveWeights(record);
+            ImmutableDoubleArray objectiveWeights = parseObjectiveWeights(record, weight);
             Event.Outcome labeled = parseLabels(record);
             Event.Outcome outcome = labeled == null ? parseAction(record) : labeled;
             Boolean skip = parseFlag(record, fields.skip(), "skip");
@@ -210,7 +210,7 @@ final class OutcomeParser {
     }
 
     /** Returns no values if each is 1. */
-    private ImmutableDoubleArray parseObjectiveWeights(RecordReader record) {
+    private ImmutableDoubleArray parseObjectiveWeights(RecordReader record, float eventWeight) {
         String objectText = selectObject(record, fields.weights());
         Map<Integer, String> objectValues = parseObject(fields.weights(), objectText);
         if (objectValues.isEmpty() && !isMissing(objectText)) {
@@ -223,6 +223,11 @@ final class OutcomeParser {
             if (!Limits.isValidWeight(weight)) {
                 throw new IllegalArgumentException("is not %s; --column %s= ignores the column"
                         .formatted(Limits.WEIGHT_RANGE, OutcomeColumns.formatWeightField(objectives.get(objective))));
+            }
+            if (eventWeight != 0) {
+                Limits.findWeightProductProblem(eventWeight, weight).ifPresent(problem -> {
+                    throw new IllegalArgumentException(problem);
+                });
             }
             weights[objective] = weight;
             hasWeight |= weight != 1;

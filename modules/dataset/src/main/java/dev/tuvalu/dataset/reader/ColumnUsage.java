@@ -126,6 +126,12 @@ final class ColumnUsage {
                 .flatMap(file -> Stream.concat(file.usedNames().stream(), file.unusedNames().stream()))
                 .distinct()
                 .toList();
+        files.values().forEach(file -> file.unusedNames().forEach(columns::recordUnusedColumn));
+        if (!columns.listUnknownNames().isEmpty()) {
+            notices.addStatement(("ignored the labels or weights %s, which belong to no objective; --column"
+                            + " OBJECTIVE=NAME or --column weight_OBJECTIVE=NAME selects a column")
+                    .formatted(Columns.formatNames(columns.listUnknownNames())));
+        }
         if (!names.isEmpty() && !columns.findMissingNames(names).isEmpty()) {
             throw new IOException(
                     files.values().iterator().next().fileName() + " " + columns.describeMissingColumns(names));

@@ -11,10 +11,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,11 @@ public final class Columns {
     private final List<String> alternativeNames = new ArrayList<>();
 
     private final List<ObjectiveColumns> objects = new ArrayList<>();
+
+    /** The names of labels and weights that belong to no objective. */
+    private final Set<String> unknownNames = new LinkedHashSet<>();
+
+    private Predicate<String> isWeightName = _ -> false;
 
     private final Set<Integer> numericColumns = new HashSet<>();
 
@@ -78,6 +85,32 @@ public final class Columns {
         if (object.objectColumn() >= 0) {
             objects.add(object);
         }
+    }
+
+    /** Sets the test for the normalized name of an unused column that looks like an objective's weight. */
+    public void setWeightNameFilter(Predicate<String> filter) {
+        isWeightName = filter;
+    }
+
+    /** Records a field of {@code object} that names no objective. */
+    public void recordUnknownField(ObjectiveColumns object, String fieldName) {
+        String name = normalizeName(fieldName);
+        if (!object.columnsByObjective().containsKey(name)) {
+            recordUnusedColumn(object.objectName() + "." + name);
+        }
+    }
+
+    /** Records the normalized name of an unused column if it looks like a label or a weight. */
+    void recordUnusedColumn(String name) {
+        if (unknownNames.size() <= MAX_LISTED_NAMES
+                && (isWeightName.test(name)
+                        || objects.stream().anyMatch(object -> name.startsWith(object.objectName() + ".")))) {
+            unknownNames.add(name);
+        }
+    }
+
+    List<String> listUnknownNames() {
+        return List.copyOf(unknownNames);
     }
 
     /** Returns the object of {@code column}, or null if it is an ordinary column. */

@@ -190,9 +190,10 @@ final class JsonRecordReader implements RecordReader {
         for (String objective = parser.nextFieldName(); objective != null; objective = parser.nextFieldName()) {
             parser.nextToken();
             int column = object.findFieldColumn(objective, columns);
-            // Like a column, a field that the schema does not name is ignored.
             if (column >= 0) {
                 readValue(column);
+            } else {
+                columns.recordUnknownField(object, objective);
             }
             parser.skipChildren();
         }

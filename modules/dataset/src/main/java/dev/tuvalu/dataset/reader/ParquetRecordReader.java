@@ -62,6 +62,8 @@ final class ParquetRecordReader implements RecordReader {
                         structNamesByColumn.put(column, group.name());
                         fileNodes.add(child);
                         names.add(columns.getName(column));
+                    } else {
+                        columns.recordUnknownField(object, child.name());
                     }
                 }
             }

@@ -46,7 +46,7 @@ class EventWeightsTest {
     }
 
     @ParameterizedTest(name = "{0} events a step, weights times {1}")
-    @CsvSource({"1, 100", "1, 0.0000166667", "1000, 100000", "1000, 1e-30"})
+    @CsvSource({"1, 100", "1, 0.0000166667", "1000, 100000", "1000, 1e-30", "1, 1.4e-45", "1000, 1.4e-45"})
     void aCommonFactorOfAllWeightsHasNoEffect(int stepEvents, double factor) {
         List<NamedEvent> sample =
                 sampleEvents(stepEvents, EventWeightsTest::getSamplingWeight).subList(0, 10_000);

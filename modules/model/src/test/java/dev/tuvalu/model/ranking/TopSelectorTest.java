@@ -28,7 +28,8 @@ class TopSelectorTest {
             assertThat(indexes)
                     .containsExactly(IntStream.range(0, scores.length)
                             .boxed()
-                            .sorted(Comparator.<Integer>comparingDouble(index -> 0f - scores[index]).thenComparingDouble(index -> 0f - predictions[index]))
+                            .sorted(Comparator.<Integer>comparingDouble(index -> 0f - scores[index])
+                                    .thenComparingDouble(index -> 0f - predictions[index]))
                             .limit(indexes.length)
                             .mapToInt(Integer::intValue)
                             .toArray());
