@@ -69,6 +69,7 @@ final class ClusterRecorder {
                         nodes,
                         nowNanos))
                 .addAllProblems(groupProblems(nodes))
+                .addAllStorageSuspicions(listStorageSuspicions(nodes))
                 .addAllBlockedDrains(BlockedDrains.listNames(placement, nodes, failureTimeout))
                 .setStorage(nodes.stream()
                         .filter(node -> node.getName().equals(placement.getController())
@@ -110,6 +111,16 @@ final class ClusterRecorder {
             }
         }
         return problems.values().stream().map(Problem.Builder::build).toList();
+    }
+
+    private static List<ClusterRecord.StorageSuspicion> listStorageSuspicions(List<LiveNode> nodes) {
+        return nodes.stream()
+                .filter(node -> node.getReport().getSuspectedStorageNodesCount() > 0)
+                .map(node -> ClusterRecord.StorageSuspicion.newBuilder()
+                        .setObserver(node.getName())
+                        .addAllStorageNodes(node.getReport().getSuspectedStorageNodesList())
+                        .build())
+                .toList();
     }
 
     private static ClusterRecord removeMessages(ClusterRecord record) {

@@ -60,6 +60,7 @@ public final class ProblemDetector {
     private final Map<String, RecentGrowth> refusalsByReason = new TreeMap<>();
     private final RecentGrowth evictions = new RecentGrowth(EVICTION_WINDOW);
     private final RecentGrowth checkpointFailures = new RecentGrowth(CHECKPOINT_WINDOW);
+    private final SuspectedStorageNodes suspectedStorageNodes = new SuspectedStorageNodes();
     private Set<Problem.Cause> previousCauses = Set.of();
     private NodeReport findings = NodeReport.getDefaultInstance();
     private long nextCheckNanos;
@@ -85,7 +86,8 @@ public final class ProblemDetector {
         checkTables(node, details);
         checkDelays(node, details);
         checkStorage(node.getStorage(), details);
-        var report = NodeReport.newBuilder();
+        suspectedStorageNodes.recordCheck(new StorageFindings(node.getStorage()).listSlowNames());
+        var report = NodeReport.newBuilder().addAllSuspectedStorageNodes(suspectedStorageNodes.listNames());
         details.forEach((cause, detail) -> {
             if (previousCauses.contains(cause) || IMMEDIATE_CAUSES.contains(cause)) {
                 report.addProblemsBuilder().setCause(cause).setDetail(detail);
@@ -194,10 +196,7 @@ public final class ProblemDetector {
         // The coordinators, whose status the verdict evaluates, may reach storage nodes that a writer does not.
         List<String> zones = new StorageFindings(storage).listZonesAtRiskFromSlowNodes();
         if (!zones.isEmpty()) {
-            List<String> slowNames = storage.getNodesList().stream()
-                    .filter(StorageStatus.Node::getSlow)
-                    .map(StorageStatus.Node::getName)
-                    .toList();
+            List<String> slowNames = new StorageFindings(storage).listSlowNames();
             details.put(
                     Problem.Cause.ZONE_LOSS_UNSAFE,
                     "The cluster would not survive the loss of the zone %s: requests to %s fail or are late"

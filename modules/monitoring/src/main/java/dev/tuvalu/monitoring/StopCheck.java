@@ -34,6 +34,9 @@ public final class StopCheck {
     /** The nodes that cannot take over: those that are named, stopped, unreachable or leaving. */
     private final Set<String> absentNames = new TreeSet<>();
 
+    /** The storage nodes that are not absent, but that a remaining node suspects. They count as absent. */
+    private final Set<String> suspectedNames = new TreeSet<>();
+
     private final Set<Role> stoppingRoles = EnumSet.noneOf(Role.class);
     private final Survivors survivors;
     private final List<String> risks = new ArrayList<>();
@@ -57,6 +60,12 @@ public final class StopCheck {
                 unreadyNames.add(node.getName());
             }
         }
+        // The requests of a node that stops do not matter. An unreachable one may still write a log.
+        view.getPlacement().getRecord().getStorageSuspicionsList().stream()
+                .filter(suspicion -> !request.getNamesList().contains(suspicion.getObserver())
+                        && !request.getStoppedNamesList().contains(suspicion.getObserver()))
+                .forEach(suspicion -> suspectedNames.addAll(suspicion.getStorageNodesList()));
+        suspectedNames.removeAll(absentNames);
         survivors = new Survivors(
                 view, member -> absentNames.contains(member.getName()) || unreadyNames.contains(member.getName()));
     }
@@ -101,8 +110,8 @@ public final class StopCheck {
         }
         if (!Collections.disjoint(stoppingRoles, Set.of(Role.STORAGE, Role.INGEST, Role.TRAINER))) {
             new StorageFindings(view.getPlacement().getRecord().getStorage())
-                    .describeShortageWithout(node -> absentNames.contains(node.getName()))
-                    .ifPresent(shortage -> risks.add("No ledger could be created: " + shortage));
+                    .describeShortageWithout(this::isUnavailable)
+                    .ifPresent(shortage -> addStorageRisk("No ledger could be created: " + shortage));
         }
     }
 
@@ -114,9 +123,8 @@ public final class StopCheck {
         listMessages(health, HealthCause.LEDGERS_UNDER_REPLICATED).forEach(risks::add);
         List<StorageStatus.Node> nodes =
                 view.getPlacement().getRecord().getStorage().getNodesList();
-        List<StorageStatus.Node> absentNodes = nodes.stream()
-                .filter(node -> absentNames.contains(node.getName()))
-                .toList();
+        List<StorageStatus.Node> absentNodes =
+                nodes.stream().filter(this::isUnavailable).toList();
         boolean spansZones = nodes.stream().noneMatch(node -> node.getZone().isEmpty())
                 && nodes.stream()
                                 .filter(node -> node.getState().equals("writable"))
@@ -129,12 +137,24 @@ public final class StopCheck {
                         .distinct()
                         .count()
                 > 1) {
-            risks.add(
+            addStorageRisk(
                     "Some entries would have only one running copy, or none, without %s. Stop the storage nodes of one %s at a time"
                             .formatted(
                                     joinNames(Lists.transform(absentNodes, StorageStatus.Node::getName)),
                                     spansZones ? "zone" : "machine"));
         }
+    }
+
+    private boolean isUnavailable(StorageStatus.Node node) {
+        return absentNames.contains(node.getName()) || suspectedNames.contains(node.getName());
+    }
+
+    private void addStorageRisk(String risk) {
+        risks.add(
+                suspectedNames.isEmpty()
+                        ? risk
+                        : "%s. Requests to %s fail or are late"
+                                .formatted(risk, joinNames(List.copyOf(suspectedNames))));
     }
 
     private void checkTraining() {

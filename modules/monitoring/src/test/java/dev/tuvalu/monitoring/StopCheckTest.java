@@ -99,9 +99,54 @@ class StopCheckTest {
         assertThat(listRisks("replica-0")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void countsTheStorageNodesThatAWriterSuspects(boolean hasZones) {
+        if (!hasZones) {
+            placement
+                    .getRecordBuilder()
+                    .getStorageBuilder()
+                    .getNodesBuilderList()
+                    .forEach(StorageStatus.Node.Builder::clearZone);
+        }
+        addSuspicion("ingest-1", "storage-0");
+
+        assertThat(listRisks("storage-1"))
+                .singleElement(STRING)
+                .contains("without storage-0, storage-1", "Requests to storage-0 fail or are late");
+        assertThat(listRisks("storage-0")).isEmpty();
+        assertThat(listRisks("trainer-0")).isEmpty();
+    }
+
+    @Test
+    void refusesASecondZoneWhileAWriterSuspectsTheFirst() {
+        addSuspicion("trainer-2", "storage-0", "storage-3");
+
+        assertThat(listRisks("storage-1 storage-4")).first(STRING).startsWith("No ledger could be created");
+        assertThat(listRisks("storage-0 storage-3")).isEmpty();
+    }
+
+    @Test
+    void ignoresTheSuspicionsOfANodeThatStops() {
+        addSuspicion("trainer-0", "storage-0", "storage-1", "storage-2", "storage-3");
+
+        assertThat(listRisks("trainer-1")).singleElement(STRING).startsWith("No ledger could be created");
+        assertThat(listRisks("trainer-0")).isEmpty();
+        stoppedNames.add("trainer-0");
+        assertThat(listRisks("storage-4")).isEmpty();
+    }
+
     @Test
     void refusesEveryNodeWithoutACurrentPlacement() {
         assertThat(listRisks("replica-0", "No acting controller")).containsExactly("No acting controller");
+    }
+
+    private void addSuspicion(String observer, String... storageNames) {
+        placement
+                .getRecordBuilder()
+                .addStorageSuspicionsBuilder()
+                .setObserver(observer)
+                .addAllStorageNodes(List.of(storageNames));
     }
 
     private List<String> listRisks(String names) {

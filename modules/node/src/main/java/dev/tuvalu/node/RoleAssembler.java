@@ -99,7 +99,8 @@ public final class RoleAssembler {
         Supplier<StatusResponse> status = () -> StatusResponse.newBuilder()
                 .setRole(EnumNames.formatName(Role.COORDINATOR))
                 .setReady(!diskStalls.isOwnDiskStalled())
-                .setStorage(diskStalls.addReplicationError(storage.ledgers().getStatus()))
+                .setStorage(diskStalls.addReplicationError(
+                        diskStalls.markSlowNodes(storage.ledgers().getStatus())))
                 .build();
         var detector = new ProblemDetector(context, status);
         var controller = new Controller(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.api.v1.Topology;
@@ -324,6 +325,36 @@ class HealthTest {
 
         setStorage(0, "writable", "writable", "writable", "writable");
         awaitHealthy();
+    }
+
+    @Test
+    void checkStopCountsASlowStorageNodeUntilItHasRecovered() {
+        var status = StorageStatus.newBuilder();
+        for (int index = 0; index < 5; index++) {
+            status.addNodesBuilder()
+                    .setName("storage-" + index)
+                    .setMachine("machine-" + index)
+                    .setState("writable")
+                    .setSlow(index == 2);
+        }
+        scenario.simulator.getLedgerStore().setStatus(status.build());
+        scenario.simulator.runFor(ofSeconds(4));
+        assertThat(listStopRisks("storage-2")).isEmpty();
+
+        status.getNodesBuilder(2).setSlow(false);
+        scenario.simulator.getLedgerStore().setStatus(status.build());
+        scenario.simulator.runFor(ofSeconds(3));
+        assertThat(listStopRisks("storage-0")).anyMatch(risk -> risk.endsWith("storage-2 fail or are late"));
+
+        scenario.simulator.runFor(ofSeconds(5));
+        assertThat(listStopRisks("storage-0")).isEmpty();
+    }
+
+    private List<String> listStopRisks(String name) {
+        var request = CheckStopRequest.newBuilder().addNames(name).build();
+        return scenario.cluster
+                .awaitResult(getAdmin().checkStop(request), Scenario.TIMEOUT)
+                .getRisksList();
     }
 
     private void setStorage(int underReplicatedCount, String... states) {

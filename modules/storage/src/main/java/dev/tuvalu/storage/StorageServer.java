@@ -20,6 +20,7 @@ import dev.tuvalu.storage.bookkeeper.StorageVersions;
 import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.common.StorageSettings;
+import dev.tuvalu.storage.disk.CounterProgress;
 import dev.tuvalu.storage.disk.DiskCounter;
 import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.GuardedLedgerStorage;
@@ -79,6 +80,7 @@ public final class StorageServer implements AutoCloseable {
     private final long lockedAtNanos;
 
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    private final CounterProgress counterProgress = new CounterProgress(System::nanoTime);
     private final StopWitness witness;
     private volatile @Nullable RunningBookie running;
     private volatile @Nullable BookieMaintenance maintenance;
@@ -139,9 +141,11 @@ public final class StorageServer implements AutoCloseable {
         if (closed) {
             return "This storage node is stopping";
         }
-        return current == null || !isConnected()
-                ? "This storage node waits for the coordinators, or is starting"
-                : current.getUnreadyReason();
+        if (current == null || !isConnected()) {
+            return "This storage node waits for the coordinators, or is starting";
+        }
+        String maintenanceReason = current.getUnreadyReason();
+        return maintenanceReason.isEmpty() ? counterProgress.getUnreadyReason() : maintenanceReason;
     }
 
     /** See {@link StopWitness#confirmClaim}. */
@@ -283,6 +287,7 @@ public final class StorageServer implements AutoCloseable {
                     "The coordinators' record of this running node has changed: their data was replaced,"
                             + " or another node runs from a copy of its disk"));
         }
+        counterProgress.recordIncrement();
     }
 
     /** RocksDB would extract its library to a temporary file that every killed process leaves behind. */

@@ -70,6 +70,13 @@ public record StorageFindings(StorageStatus status) {
                 .toList();
     }
 
+    public List<String> listSlowNames() {
+        return status.getNodesList().stream()
+                .filter(StorageStatus.Node::getSlow)
+                .map(StorageStatus.Node::getName)
+                .toList();
+    }
+
     public long countWritableMachines() {
         return listWritableLocations(_ -> false).stream()
                 .map(Location::machine)

@@ -20,6 +20,7 @@ public final class DiskStalls {
     /** The key of the polling coordinator's own counter. No storage node has this name. */
     public static final String OWN_NAME = "";
 
+    private static final int MIN_SLOW_POLLS = 3;
     private static final int MIN_STALLED_POLLS = 10;
 
     /** Longer than the absence of a leader that has resigned. */
@@ -55,6 +56,16 @@ public final class DiskStalls {
                 : status.toBuilder()
                         .setReplicationError("Storage nodes whose disks complete no write: " + String.join(", ", names))
                         .build();
+    }
+
+    /** Returns {@code status} with each writable node marked as slow whose counter has stopped for {@link #MIN_SLOW_POLLS}. */
+    public synchronized StorageStatus markSlowNodes(StorageStatus status) {
+        StorageStatus.Builder marked = status.toBuilder();
+        marked.getNodesBuilderList().stream()
+                .filter(node -> node.getState().equals("writable")
+                        && stalledPollCounts.getOrDefault(node.getName(), 0) >= MIN_SLOW_POLLS)
+                .forEach(node -> node.setSlow(true));
+        return marked.build();
     }
 
     private synchronized boolean isStalled(String name) {

@@ -59,6 +59,16 @@ class DiskStallsTest {
     }
 
     @Test
+    void marksAWritableNodeAsSlowFromTheThirdStalledPoll() {
+        for (long poll = 0; poll <= 3; poll++) {
+            stalls.recordPoll(Map.of(OWN_NAME, poll, "storage-0", 0L, "storage-1", 0L), /* isInQuorum= */ true);
+            assertThat(stalls.markSlowNodes(STATUS).getNodesList())
+                    .extracting(StorageStatus.Node::getSlow)
+                    .containsExactly(poll == 3, false);
+        }
+    }
+
+    @Test
     void reportsNothingWhileNoCounterAdvances() {
         for (int poll = 0; poll < 100; poll++) {
             stalls.recordPoll(Map.of(OWN_NAME, 0L, "storage-0", 0L), /* isInQuorum= */ true);
