@@ -109,6 +109,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [The cost of an idle cluster](idle-cost.md)
 - [A local cluster on two cores](two-cores.md)
 - [Tail latency at 1M events/s on one machine](single-machine.md)
+- [The limits of one machine](one-machine-limits.md)
 - [Performance per core](performance-per-core.md)
 - [Performance on one machine](performance-single-machine.md)
 - [Performance on a cluster](performance-cluster.md)
