@@ -57,6 +57,21 @@ On the contended host, acknowledgements were slower than those of `2193a2d8` in 
 
 Before the work on [trainers](trainer-cpu.md), [scoring](scoring-cost.md) and [appends](append-tails.md), three such pairs gave freshness p99 of 116 (60-222) against 45 (41-47) for 0.2.0, 6.4 cores of trainers against 5.1, and 6.2 of replicas against 5.4.
 
+## Against the revised release 0.2.0 on a quieter host
+
+The standard command ran on 2193a2d8 and 694cf1e3 alternately. Every audit passed. Latencies are in ms.
+
+| Build | CPU withheld, s | Cores: ingest, trainers, replicas | Freshness p50 / p99 | Acknowledgement p99 | Scoring p99 | Mean append |
+|---|--:|---|---|--:|--:|--:|
+| 2193a2d8 | 27 | 2.3, 10.1, 7.0 | 4,555 / 7,078 | 315 | 594, with 1,519 errors | 6.7 |
+| 694cf1e3 | 7 | 1.6, 5.4, 5.2 | 33 / 219 | 110 | 10 | 18 |
+| 2193a2d8 | 9 | 1.9, 12.3, 6.1 | 342 / 1,491 | 207 | 24 | 31 |
+| 694cf1e3 | 2 | 1.5, 5.5, 5.0 | 20 / 105 | 63 | 7.2 | 11 |
+| 2193a2d8 | 3 | 2.0, 12.2, 5.9 | 261 / 877 | 140 | 19 | 19 |
+| 694cf1e3 | 2 | 1.4, 5.1, 4.6 | 37 / 98 | 70 | 7.1 | 19 |
+
+Here acknowledgements were faster than before in every pair. The tails still miss their targets with almost no steal, and both builds had slow appends, so the disk's write volume is the next thing to reduce.
+
 ## Figures of release 0.2.0
 
 The manual had these for 0.2.0. Its figures for HTTP, `evaluate` and `replay` are now 5% to 16% lower, from one run on another VM; the versions did not alternate, so a regression is neither shown nor excluded.
