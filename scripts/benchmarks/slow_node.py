@@ -16,6 +16,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable
 
 TUNSETIFF = 0x400454CA
 IFF_TUN_WITHOUT_HEADER = 0x1001
@@ -83,7 +84,7 @@ def degrade_network(pid: int, delay_seconds: float, loss_probability: float) -> 
 
 
 def main() -> None:
-    faults = {
+    faults: dict[str, Callable[[int], None]] = {
         "cpu": limit_cpu,
         "disk": delay_disk,
         "delay": lambda pid: degrade_network(pid, DELAY_SECONDS, 0),

@@ -23,7 +23,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(600)
 class StoredClusterIT {
     private static final JsonMapper JSON = new JsonMapper();
-    private static final List<String> FEATURES = List.of("user", "clip", "author", "category");
 
     private record Row(
             String id,
@@ -71,6 +70,16 @@ class StoredClusterIT {
             cluster.runCommand("restore", directory.resolve("snapshot")).assertSuccess();
             assertStoredRows(cluster);
             assertStoredScores(cluster);
+
+            Path schema = Files.writeString(
+                    directory.resolve("schema.conf"), """
+                    include "applied-schema.conf"
+                    model { features = [%s, hour], objectives = [finish, like] }
+                    features.hour { optional = true, side = request }
+                    """.formatted(String.join(", ", listFeatures())));
+            cluster.runCommand("schema", "--apply", schema).assertSuccess();
+            assertStoredRows(cluster);
+            assertStoredScores(cluster);
         }
     }
 
@@ -79,8 +88,15 @@ class StoredClusterIT {
                 .assertSuccess();
     }
 
+    /** From release 0.3.0, a stored cluster has had a schema change, which added a numeric feature. */
+    private List<String> listFeatures() {
+        return Files.exists(directory.resolve("applied-schema.conf"))
+                ? List.of("user", "clip", "author", "category", "duration")
+                : List.of("user", "clip", "author", "category");
+    }
+
     private void assertStoredRows(TestCluster cluster) throws Exception {
-        for (String feature : FEATURES) {
+        for (String feature : listFeatures()) {
             assertThat(parseRows(postJson(cluster, "trainer-0", "rows", readJson(feature + "-request"))))
                     .isEqualTo(parseRows(readJson(feature + "-response")));
         }

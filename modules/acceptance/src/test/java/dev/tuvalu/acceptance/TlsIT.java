@@ -27,7 +27,8 @@ class TlsIT {
 
     @Test
     void anEventReachesAReplicaWithTlsOnEveryConnection() throws Exception {
-        try (var cluster = TestCluster.startCluster(directory.resolve("cluster"), "--config", createTlsConfig());
+        try (var cluster = TestCluster.startCluster(
+                        directory.resolve("cluster"), "--config", createTlsConfig(directory, "cluster.shards = 2\n"));
                 TuvaluClient client = cluster.connectClient()) {
             var batch = new EventBatchBuilder(List.of("user", "clip", "author", "category"));
             String token = client.sendEvents(batch.addEvent("like", 1, 2, 3, 4).build("first"))
@@ -65,10 +66,10 @@ class TlsIT {
         }
     }
 
-    private Path createTlsConfig() throws IOException {
+    /** The clients' authority is node.pem in {@code directory}. */
+    static Path createTlsConfig(Path directory, String otherSettings) throws IOException {
         TestCertificate.createCertificate(directory, "node").addTrustedEntry(directory.resolve("trust.p12"));
-        return Files.writeString(directory.resolve("tls.conf"), """
-                cluster.shards = 2
+        return Files.writeString(directory.resolve("tls.conf"), otherSettings + """
                 security.tls {
                   enabled = true
                   key_store = "%1$s/node.p12"

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.base.Stopwatch;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.dataset.FileSync;
 import dev.tuvalu.dataset.embedding.DormantRowSpool;
@@ -62,7 +63,7 @@ final class ExportCommand extends Subcommand {
                     feature,
                     topology.getFeatures(feature).getStringIds(),
                     topology.getDimension(),
-                    topology.getObjectivesList());
+                    Schema.fromTopology(topology).listBiasObjectives());
             writeShards(connection, writer);
             rowCount = writer.getRowCount();
         }

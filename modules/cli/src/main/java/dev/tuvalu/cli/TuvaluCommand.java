@@ -28,10 +28,12 @@ public final class TuvaluCommand {
             RemoveCommand.class,
             CheckStopCommand.class,
             UpgradeCommand.class,
+            SchemaCommand.class,
             RecoverCommand.class,
             InitCommand.class,
             ReplayCommand.class,
             ConsumeCommand.class,
+            FollowCommand.class,
             SourcesCommand.class,
             EvaluateCommand.class,
             VerifyCommand.class,
@@ -39,6 +41,7 @@ public final class TuvaluCommand {
             ImportCommand.class,
             SnapshotCommand.class,
             RestoreCommand.class,
+            RollbackCommand.class,
             BenchCommand.class);
 
     private TuvaluCommand() {}

@@ -2,7 +2,6 @@ package dev.tuvalu.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.Column;
@@ -13,17 +12,42 @@ import java.util.Set;
 
 /** The values of one event, candidate or scoring request, by feature. A feature that is not set has no IDs. */
 public final class FeatureValues {
-    private final Map<String, Column> columns = new LinkedHashMap<>();
+    private static final long[] NO_IDS = {};
+    private static final Value MISSING = new Value(NO_IDS, List.of(), Double.NaN);
+
+    /**
+     * The value of one feature, in at most one of the components. A {@link Column} for each would cost more than the rest of an event.
+     *
+     * @param number NaN if there is none
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Values are never compared.
+    record Value(long[] ids, List<String> stringIds, double number) {
+        int countNumbers() {
+            return Double.isNaN(number) ? 0 : 1;
+        }
+
+        int countIds() {
+            return ids.length + stringIds.size() + countNumbers();
+        }
+
+        @CanIgnoreReturnValue
+        Column.Builder addToColumn(Column.Builder column) {
+            for (long id : ids) {
+                column.addIds(id);
+            }
+            for (int index = 0; index < stringIds.size(); index++) {
+                column.addStringIds(stringIds.get(index));
+            }
+            return Double.isNaN(number) ? column : column.addNumbers(number);
+        }
+    }
+
+    private final Map<String, Value> values = new LinkedHashMap<>();
 
     /** Sets a single ID, or the IDs of a list feature. */
     @CanIgnoreReturnValue
     public FeatureValues setIds(String feature, long... ids) {
-        columns.put(
-                feature,
-                Column.newBuilder()
-                        .setFeature(feature)
-                        .addAllIds(Longs.asList(ids))
-                        .build());
+        values.put(feature, new Value(ids.clone(), List.of(), Double.NaN));
         return this;
     }
 
@@ -35,12 +59,7 @@ public final class FeatureValues {
                 throw new IllegalArgumentException("An ID of " + feature + " " + problem);
             });
         }
-        columns.put(
-                feature,
-                Column.newBuilder()
-                        .setFeature(feature)
-                        .addAllStringIds(List.of(ids))
-                        .build());
+        values.put(feature, new Value(NO_IDS, List.of(ids), Double.NaN));
         return this;
     }
 
@@ -48,18 +67,15 @@ public final class FeatureValues {
     @CanIgnoreReturnValue
     public FeatureValues setNumber(String feature, double number) {
         checkArgument(Double.isFinite(number), "%s is %s; expected a finite number", feature, number);
-        columns.put(
-                feature,
-                Column.newBuilder().setFeature(feature).addNumbers(number).build());
+        values.put(feature, new Value(NO_IDS, List.of(), number));
         return this;
     }
 
-    /** Returns an empty column for a feature that is not set. */
-    Column getColumn(String feature) {
-        return columns.getOrDefault(feature, Column.getDefaultInstance());
+    Value getValue(String feature) {
+        return values.getOrDefault(feature, MISSING);
     }
 
     Set<String> getFeatures() {
-        return columns.keySet();
+        return values.keySet();
     }
 }

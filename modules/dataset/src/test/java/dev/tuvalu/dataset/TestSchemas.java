@@ -2,6 +2,7 @@ package dev.tuvalu.dataset;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.BatchLimits;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.Schema;
@@ -20,7 +21,7 @@ public final class TestSchemas {
                 actionLabels,
                 List.of(),
                 Map.of(),
-                Limits.MAX_EVENTS);
+                BatchLimits.ofEvents(Limits.MAX_EVENTS));
     }
 
     public static EventSchema parseSchema(String overrides) {

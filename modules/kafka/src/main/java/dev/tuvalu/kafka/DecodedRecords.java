@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * The records of a range of offsets.
  *
  * @param request has the events of the records that are neither invalid nor dropped
- * @param droppedCount the records that name, outside a list, an ID that was deleted after them
+ * @param droppedCount the records that {@link DeletionFilter} omits
  */
 record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidRecords, int droppedCount) {
     private static final byte[] EMPTY_VALUE = {};
@@ -40,7 +41,7 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
         DecodedRecords decodeRecords(SourceRange range, List<ConsumerRecord<byte[], byte[]>> records);
     }
 
-    /** The actions of {@code cachedTopology} may be older than the records, so only those of {@code fetchTopology} make one invalid. */
+    /** {@code cachedTopology} may be older than the records, so only {@code fetchTopology} makes a record invalid or a field unknown. */
     static DecodedRecords decodeRecords(
             Topology cachedTopology,
             Supplier<Topology> fetchTopology,
@@ -48,9 +49,11 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
             ConsumerSettings settings,
             SourceRange range,
             List<ConsumerRecord<byte[], byte[]>> records) {
-        JsonEventDecoder.Result result = decodeValues(cachedTopology, records);
-        Topology topology = result.errors().isEmpty() ? cachedTopology : fetchTopology.get();
-        if (!topology.getActionLabelsMap().equals(cachedTopology.getActionLabelsMap())) {
+        var hasUnknownField = new AtomicBoolean();
+        JsonEventDecoder.Result result = decodeValues(cachedTopology, records, () -> hasUnknownField.setPlain(true));
+        Topology topology =
+                result.errors().isEmpty() && !hasUnknownField.getPlain() ? cachedTopology : fetchTopology.get();
+        if (!Schema.fromTopology(topology).equals(Schema.fromTopology(cachedTopology))) {
             result = decodeValues(topology, records);
         }
         result.ignoredFields().forEach(path -> logIgnoredField(path, topology));
@@ -73,15 +76,21 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
                 ? result.events()
                 : decodeValues(topology, retained).events();
         return new DecodedRecords(
-                filter.removeDeletedListIds(events, retained).setSource(range).build(),
+                filter.removeDeletedIds(events, retained).setSource(range).build(),
                 invalid,
                 valid.size() - retained.size());
     }
 
     static JsonEventDecoder.Result decodeValues(Topology topology, List<ConsumerRecord<byte[], byte[]>> records) {
+        return decodeValues(topology, records, () -> {});
+    }
+
+    private static JsonEventDecoder.Result decodeValues(
+            Topology topology, List<ConsumerRecord<byte[], byte[]>> records, Runnable onUnknownField) {
         return new JsonEventDecoder(topology)
                 .decodeEvents(
-                        Lists.transform(records, record -> Objects.requireNonNullElse(record.value(), EMPTY_VALUE)));
+                        Lists.transform(records, record -> Objects.requireNonNullElse(record.value(), EMPTY_VALUE)),
+                        onUnknownField);
     }
 
     /** Logs each {@code path} once per process. */

@@ -124,20 +124,22 @@ public final class FileReplayer {
         }
     }
 
-    /** A restored snapshot may hold the offsets of a replay into a cluster that lacked the last features. */
+    /** The offsets may be those of a run from before the last features or objectives were appended. */
     private static ReplayIdentity selectIdentity(SortedEvents history, String replayId, ReplayCluster cluster)
             throws IOException {
         int maxFeatureCount = history.getSchema().features().size();
-        ReplayIdentity current = ReplayIdentity.computeIdentity(history, replayId, maxFeatureCount);
+        int maxObjectiveCount = history.getSchema().objectives().size();
+        ReplayIdentity current = ReplayIdentity.computeIdentity(history, replayId, maxFeatureCount, maxObjectiveCount);
         List<String> names = cluster.listSources().getSourcesList().stream()
                 .map(Source::getName)
                 .toList();
         for (int featureCount = maxFeatureCount; featureCount > 0; featureCount--) {
             String prefix = ReplayIdentity.formatPrefix(current.endOffset(), featureCount);
-            if (names.stream().anyMatch(name -> name.startsWith(prefix))) {
-                ReplayIdentity candidate = featureCount == maxFeatureCount
+            boolean hasPrefix = names.stream().anyMatch(name -> name.startsWith(prefix));
+            for (int objectiveCount = maxObjectiveCount; hasPrefix && objectiveCount >= 0; objectiveCount--) {
+                ReplayIdentity candidate = featureCount == maxFeatureCount && objectiveCount == maxObjectiveCount
                         ? current
-                        : ReplayIdentity.computeIdentity(history, replayId, featureCount);
+                        : ReplayIdentity.computeIdentity(history, replayId, featureCount, objectiveCount);
                 if (candidate.sourceNames().stream().anyMatch(names::contains)) {
                     return candidate;
                 }

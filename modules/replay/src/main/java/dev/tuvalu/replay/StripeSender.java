@@ -86,7 +86,10 @@ final class StripeSender {
             while (start < entries.size() && entries.get(start).offset() < sourceOffset) {
                 start++;
             }
-            int end = Math.min(entries.size(), start + Math.min(MAX_BATCH_EVENTS, schema.maxEvents()));
+            List<Entry> candidates = entries.subList(start, Math.min(entries.size(), start + MAX_BATCH_EVENTS));
+            int end = start
+                    + schema.batchLimits()
+                            .countBatchEvents(candidates, entry -> entry.event().getIds().length);
             sendBatch(
                     entries.subList(start, end),
                     end < entries.size() ? entries.get(end).offset() : endOffset);

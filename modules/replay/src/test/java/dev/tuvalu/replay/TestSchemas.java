@@ -2,6 +2,7 @@ package dev.tuvalu.replay;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.BatchLimits;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.Schema;
@@ -21,7 +22,7 @@ final class TestSchemas {
                 actionLabels,
                 List.of(),
                 Map.of(),
-                Limits.MAX_EVENTS);
+                BatchLimits.ofEvents(Limits.MAX_EVENTS));
     }
 
     static EventSchema parseSchema(String overrides) {

@@ -8,6 +8,7 @@ import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import java.util.List;
 import java.util.Optional;
@@ -39,9 +40,10 @@ record ColumnValidator(Schema schema) {
     }
 
     /** Checks the fields {@code feature}, {@code ids} and {@code string_ids} of a request that names rows. */
-    void validateRowIds(String featureName, int integerCount, List<String> stringIds, int limit) {
+    void validateRowIds(String featureName, int integerCount, List<String> stringIds, RequestLimits limits) {
         validateStringIds(resolveFeature(featureName, "feature"), integerCount, stringIds);
-        RequestValidator.validateCount("ids", integerCount + stringIds.size(), limit);
+        RequestValidator.validateCount(
+                "ids", integerCount + stringIds.size(), limits.getMaxRowIds(!stringIds.isEmpty()));
     }
 
     /** Checks that a column has one value per element, such as an "event" or a "candidate". */
@@ -144,7 +146,7 @@ record ColumnValidator(Schema schema) {
     private int resolveFeature(String name, String fieldName) {
         int feature = schema.findFeature(name);
         if (feature < 0) {
-            throw createInvalidArgument(
+            throw new UnknownNameException(
                     fieldName,
                     quoteValue(name) + " is not one of " + Lists.transform(schema.features(), Schema.Feature::name));
         }

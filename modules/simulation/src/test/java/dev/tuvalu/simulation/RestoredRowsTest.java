@@ -69,7 +69,14 @@ class RestoredRowsTest {
     void ownerRefusesAnOperationThatItCouldNotApply() {
         var scenario = Scenario.startIdle(ClusterSpec.DEFAULT);
         Map<String, Consumer<RestoreRowsRequest.Builder>> defectsByMessage = Map.of(
-                "shard: is 4", request -> request.setShard(4),
+                "shard: is 5", request -> request.setShard(5),
+                "the shard's dense_model", request -> request.setShard(4),
+                "deleted_keys: has a key of another shard",
+                        request -> request.setShard((request.getShard() + 1) % 4)
+                                .getOperationBuilder()
+                                .setDeletedKeys(
+                                        request.getOperation().getWrittenRows().getKeys())
+                                .clearWrittenRows(),
                 "a key of another shard", request -> request.setShard((request.getShard() + 1) % 4),
                 "must have restore_id", request -> request.getOperationBuilder().clearRestoreSequence(),
                 "may otherwise have only",
@@ -123,7 +130,7 @@ class RestoredRowsTest {
 
     private static RestoreRowsResponse callOwner(Scenario scenario, RestoreRowsRequest.Builder request) {
         return scenario.cluster.awaitResult(
-                getOwner(scenario, request.getShard())
+                getOwner(scenario, Math.min(request.getShard(), 4))
                         .callService(services -> services.admin().restoreRows(request.build())),
                 Scenario.TIMEOUT);
     }

@@ -3,8 +3,13 @@ package dev.tuvalu.simulation;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.AppendEventsRequest;
+import dev.tuvalu.api.v1.CheckpointPart;
+import dev.tuvalu.api.v1.CheckpointRequest;
 import dev.tuvalu.api.v1.Cut;
+import dev.tuvalu.api.v1.EventEntries;
 import dev.tuvalu.api.v1.OperationState;
+import dev.tuvalu.api.v1.ReadEventsRequest;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
@@ -20,20 +25,27 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
-import dev.tuvalu.snapshot.ClusterModel;
+import dev.tuvalu.snapshot.rollback.ClusterHistory;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Runs the code of the snapshot, restore and import commands against a scenario, whose time advances during each call. */
-final class SimulatedModel implements ClusterModel {
+/** Runs the code of the snapshot, restore, import and rollback commands against a scenario, whose time advances during each call. */
+final class SimulatedModel implements ClusterHistory {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+
     private final Scenario scenario;
     private final SimulatedCluster cluster;
     private Token sentToken = Token.EMPTY;
+
+    /** While a test acts in {@link #beforeOperation}, the command is paused and sends nothing. */
+    private boolean isPaused;
 
     Cut lastCut = Cut.getDefaultInstance();
 
@@ -48,6 +60,7 @@ final class SimulatedModel implements ClusterModel {
     boolean expectsRefusedUpdate;
 
     Runnable afterSourceUpdate = () -> {};
+    Runnable beforeAppend = () -> {};
     Runnable beforeCut = () -> {};
     Runnable afterCut = () -> {};
 
@@ -100,6 +113,25 @@ final class SimulatedModel implements ClusterModel {
     }
 
     @Override
+    public CheckpointPart readCheckpoint(CheckpointRequest request) {
+        return retryCall(() -> cluster.drawNode(Role.TRAINER)
+                .callService(services -> services.admin().readCheckpoint(request)));
+    }
+
+    @Override
+    public EventEntries readEvents(ReadEventsRequest request) {
+        return retryCall(() -> cluster.drawNode(Role.INGEST)
+                .callService(services -> services.ingest().readEvents(request)));
+    }
+
+    @Override
+    public TokenResponse appendEvents(AppendEventsRequest request) {
+        beforeAppend.run();
+        return retryCall(() -> cluster.drawNode(Role.INGEST)
+                .callService(services -> services.ingest().appendEvents(request)));
+    }
+
+    @Override
     public Cut createCut(String minToken) {
         beforeCut.run();
         Cut cut = retryCall(() -> cluster.getClient().createCut(cluster.drawNode(Role.TRAINER), minToken));
@@ -122,7 +154,9 @@ final class SimulatedModel implements ClusterModel {
     @Override
     public CompletableFuture<RestoreRowsResponse> startRestoreRows(RestoreRowsRequest request) {
         RowOperation operation = request.getOperation();
+        isPaused = true;
         beforeOperation.accept(operation);
+        isPaused = false;
         var state = OperationState.newBuilder()
                 .setRestoreId(operation.getRestoreId())
                 .setRestoreSequence(operation.getRestoreSequence());
@@ -137,6 +171,29 @@ final class SimulatedModel implements ClusterModel {
     @Override
     public RestoreRowsResponse restoreRows(RestoreRowsRequest request) {
         return retryCall(() -> cluster.getClient().restoreRows(cluster.drawNode(Role.TRAINER), request));
+    }
+
+    @Override
+    public Runnable repeatRestoreRows(List<RestoreRowsRequest> requests, Duration interval) {
+        var isStopped = new AtomicBoolean();
+        scheduleRestoreRows(requests, interval, isStopped);
+        return () -> isStopped.set(true);
+    }
+
+    private void scheduleRestoreRows(List<RestoreRowsRequest> requests, Duration interval, AtomicBoolean isStopped) {
+        scenario.simulator.schedule(interval, () -> {
+            if (isStopped.get()) {
+                return;
+            }
+            if (!isPaused) {
+                for (SimulatedNode trainer : cluster.listNodes(Role.TRAINER)) {
+                    for (RestoreRowsRequest request : requests) {
+                        var _ = cluster.getClient().restoreRows(trainer, request);
+                    }
+                }
+            }
+            scheduleRestoreRows(requests, interval, isStopped);
+        });
     }
 
     /** With the next method, this leaves the simulator to one thread until the cut, so a test is deterministic. */
@@ -188,13 +245,21 @@ final class SimulatedModel implements ClusterModel {
         long deadlineNanos = scenario.simulator.getNanos() + Scenario.TIMEOUT.toNanos();
         while (true) {
             try {
-                return cluster.awaitResult(call.get(), Scenario.TIMEOUT);
+                CompletableFuture<T> result = call.get().copy();
+                // A crashed node never responds.
+                scenario.simulator.schedule(
+                        CALL_TIMEOUT,
+                        () -> result.completeExceptionally(
+                                new TuvaluException(ErrorCode.UNAVAILABLE, "The call has timed out")));
+                return cluster.awaitResult(result, Scenario.TIMEOUT);
             } catch (TuvaluException error) {
                 if (error.getCode() == ErrorCode.INVALID_ARGUMENT
                         || error.getCode() == ErrorCode.DATA_LOSS
                         || scenario.simulator.getNanos() > deadlineNanos) {
                     throw error;
                 }
+                // A refused connection takes no time, in which a node could return.
+                scenario.simulator.runFor(Duration.ofMillis(1));
             }
         }
     }

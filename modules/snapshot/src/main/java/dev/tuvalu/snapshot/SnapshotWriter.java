@@ -109,11 +109,10 @@ public final class SnapshotWriter {
     }
 
     private long writeModel(ModelLifecycle start, String barrier) throws IOException {
-        String configText = cluster.readModelConfigText();
-        Config config = SnapshotFormat.parseModelConfig(configText);
+        Config config = SnapshotFormat.parseModelConfig(cluster.readModelConfigText());
         var layout = new TableLayout(
                 Schema.fromConfig(config).getTableDimension(),
-                topology.getFeaturesCount(),
+                Schema.MAX_FEATURE_COUNT,
                 config.getInt("table.segments"),
                 true);
         long maxSegmentBytes = start.streamSparseShards()
@@ -148,7 +147,8 @@ public final class SnapshotWriter {
                 RowOperation.newBuilder()
                         .setDenseModel(getSpool(topology.getShardCount()).getDenseModel())
                         .build()::writeDelimitedTo);
-        writeText(SnapshotFormat.CONFIG_FILE, configText);
+        // A schema only grows, so the one after the cut describes every row and the dense model.
+        writeText(SnapshotFormat.CONFIG_FILE, cluster.readModelConfigText());
         writeText(SnapshotFormat.SOURCES_FILE, TextFormat.printer().printToString(end.sources()));
         Token token = Token.parse(end.cut().getToken(), "token");
         long rowCount = LongStream.of(rowCounts).sum();

@@ -49,11 +49,12 @@ final class SimulatedEventLoop implements EventLoop {
         this.clockOriginNanos = clockOriginNanos;
     }
 
-    /** The clocks of two processes differ by up to an hour. */
+    /** The clocks of two processes differ by up to an hour, unless the simulator synchronizes them. */
     @Override
     public long getUnixMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(
-                Math.floorMod(clockOriginNanos, TimeUnit.HOURS.toNanos(1)) + simulator.getNanos());
+        long offsetNanos =
+                simulator.hasSynchronizedClocks() ? 0 : Math.floorMod(clockOriginNanos, TimeUnit.HOURS.toNanos(1));
+        return TimeUnit.NANOSECONDS.toMillis(offsetNanos + simulator.getNanos());
     }
 
     @Override

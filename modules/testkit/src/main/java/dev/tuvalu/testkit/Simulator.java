@@ -34,6 +34,7 @@ public final class Simulator {
     private final SimulatedLedgerStore ledgerStore;
     private long nanos;
     private long eventCount;
+    private boolean hasSynchronizedClocks;
 
     public Simulator(long seed) {
         this.seed = seed;
@@ -54,6 +55,15 @@ public final class Simulator {
         processes.add(process);
         process.restart();
         return process;
+    }
+
+    /** Makes {@link #getNanos} the wall clock of every process. */
+    public void synchronizeClocks() {
+        hasSynchronizedClocks = true;
+    }
+
+    boolean hasSynchronizedClocks() {
+        return hasSynchronizedClocks;
     }
 
     public List<SimulatedProcess> listProcesses() {

@@ -12,8 +12,10 @@ import dev.tuvalu.core.runtime.LoopBalancer;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.RowService;
 import dev.tuvalu.core.storage.Storage;
+import dev.tuvalu.log.LogSettings;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.shard.DiskFailureMonitor;
+import dev.tuvalu.shard.HistorySource;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardDiskSizes;
 import dev.tuvalu.shard.ShardStore;
@@ -64,7 +66,9 @@ public final class TrainerNode {
                 TrainerSettings.fromConfig(node.config()),
                 node.liveConfig().followConfig(ModelSettings::fromConfig),
                 this::getProof,
-                store::findReadView);
+                store::findReadView,
+                new BacklogMonitor(node.getNanos()),
+                new StageQueue(node.getModelLoops()));
         this.logServer = new DeltaLogServer(node.transport());
         this.memory = memory;
         this.diskSampler = new DiskSampler(node.getNanos());
@@ -76,8 +80,11 @@ public final class TrainerNode {
     public void start() {
         reader.start();
         StepServer.registerAcceptor(node.transport(), store::findCopy);
-        SegmentServer.registerHandler(node, store);
-        quality.registerGauges(node.metrics());
+        SegmentServer.registerHandler(node, store, () -> context.backlog().hasBacklog(node.getNanos()));
+        Runnable registerGauges =
+                () -> quality.registerGauges(node.metrics(), node.schema().objectives());
+        registerGauges.run();
+        context.cluster().addListener(registerGauges);
         context.cluster().addListener(this::applyPlacement);
     }
 
@@ -87,6 +94,10 @@ public final class TrainerNode {
 
     public DeltaLogServer getLogServer() {
         return logServer;
+    }
+
+    public HistorySource getHistorySource() {
+        return new HistorySource(store, context.storage(), LogSettings.fromConfig(node.config()));
     }
 
     public ShardStore getStore() {
@@ -267,6 +278,9 @@ public final class TrainerNode {
         if (worker != null) {
             worker.getLoop().execute(() -> {
                 worker.stop();
+                if (!workers.containsKey(partition)) {
+                    quality.removePartition(partition);
+                }
                 if (workers.isEmpty()) {
                     quality.clear();
                 }

@@ -1,6 +1,5 @@
 package dev.tuvalu.dataset.parser;
 
-import java.math.BigInteger;
 import java.util.function.Supplier;
 
 /** Counts the distinct IDs of one sample that have the form of a {@link RoundingKind}. */
@@ -33,22 +32,24 @@ final class RoundingEvidence {
         this.kind = kind;
     }
 
-    void addId(BigInteger id, String digits, Supplier<String> occurrence) {
-        double probability = kind.computeProbability(id, digits);
+    void addId(LongId id, Supplier<String> occurrence) {
+        double probability = kind.computeProbability(id);
         if (probability == 1) {
             return;
         }
         idCount++;
         structuredProbabilitySum += Math.min(MAX_STRUCTURE_FACTOR * probability, Math.sqrt(probability));
-        if (kind.matchesId(id, digits)) {
+        if (kind.matchesId(id)) {
             probabilityProduct *= probability;
             if (matchCount++ == 0) {
                 firstOccurrence = occurrence.get();
             }
         }
-        if (!digits.endsWith("0")) {
+        String digits = id.digits();
+        char lastDigit = digits.charAt(digits.length() - 1);
+        if (lastDigit != '0') {
             nonzeroEndCount++;
-            lowEndCount += digits.endsWith("1") || digits.charAt(digits.length() - 2) == '0' ? 1 : 0;
+            lowEndCount += lastDigit == '1' || digits.charAt(digits.length() - 2) == '0' ? 1 : 0;
         }
     }
 

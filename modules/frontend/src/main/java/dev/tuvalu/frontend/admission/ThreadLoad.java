@@ -25,6 +25,7 @@ public final class ThreadLoad {
     private static final int HEADER_REFUSALS_PER_SECOND = 1000;
 
     private final EventExecutor loop;
+    private final ScoringScheduler scoringScheduler;
     private final LoadShedder shedder = new LoadShedder();
     private final RetryBudget headerRefusals =
             new RetryBudget(HEADER_REFUSALS_PER_SECOND, HEADER_REFUSALS_PER_SECOND, System::nanoTime);
@@ -35,11 +36,16 @@ public final class ThreadLoad {
     private @Nullable ConnectionGuard lastConnection;
     private boolean isRoundExceeded;
 
-    ThreadLoad(EventExecutor loop) {
+    ThreadLoad(EventExecutor loop, long maxQueuedBytes) {
         this.loop = loop;
+        scoringScheduler = new ScoringScheduler(loop, maxQueuedBytes);
     }
 
-    /** Returns the budget of the refusals that precede their request's body, and are sent without a delay. */
+    public ScoringScheduler getScoringScheduler() {
+        return scoringScheduler;
+    }
+
+    /** Returns the budget of the refusals of calls that have not been decoded, and are sent without a delay. Any thread may use it. */
     public RetryBudget getHeaderRefusals() {
         return headerRefusals;
     }

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -48,11 +49,18 @@ public final class HttpRoutes {
     private final Map<String, HttpRoute> routesByPath;
 
     public HttpRoutes(
-            Operations operations, JsonRequests requests, AdminService admin, PrometheusMeterRegistry metrics) {
+            Operations operations,
+            Supplier<JsonRequests> requests,
+            AdminService admin,
+            PrometheusMeterRegistry metrics) {
         routesByPath = Map.ofEntries(
                 entry(
                         "/v1/events",
-                        new Call<>(POST, operations.events, requests::readEvents, JsonResponses::writeMessage)),
+                        new Call<>(
+                                POST,
+                                operations.events,
+                                reader -> requests.get().readEvents(reader),
+                                JsonResponses::writeMessage)),
                 entry(
                         "/v1/barrier",
                         new Call<>(
@@ -62,16 +70,26 @@ public final class HttpRoutes {
                                 JsonResponses::writeMessage)),
                 entry(
                         "/v1/rows/delete",
-                        new Call<>(POST, operations.deletion, requests::readDeletion, JsonResponses::writeMessage)),
-                entry("/v1/score", new Call<>(POST, operations.score, requests::readScore, JsonResponses::writeScores)),
+                        new Call<>(
+                                POST,
+                                operations.deletion,
+                                reader -> requests.get().readDeletion(reader),
+                                JsonResponses::writeMessage)),
+                entry(
+                        "/v1/score",
+                        new Call<>(
+                                POST,
+                                operations.score,
+                                reader -> requests.get().readScore(reader),
+                                JsonResponses::writeScores)),
                 entry(
                         "/v1/rows",
                         new Call<>(
                                 POST,
                                 operations.rows,
-                                requests::readRows,
+                                reader -> requests.get().readRows(reader),
                                 JsonResponses.createRowsEncoder(
-                                        requests.getSchema().objectives()))),
+                                        () -> requests.get().getSchema().listBiasObjectives()))),
                 entry(
                         "/v1/status",
                         new Call<>(

@@ -11,6 +11,8 @@ import dev.tuvalu.frontend.admission.BulkExecutor;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
 import dev.tuvalu.frontend.admission.RequestBody;
 import dev.tuvalu.frontend.admission.Reservation;
+import dev.tuvalu.frontend.admission.ScoringQueue;
+import dev.tuvalu.frontend.admission.ThreadLoad;
 import dev.tuvalu.frontend.admission.UploadPool;
 import io.netty.buffer.ByteBuf;
 import java.io.BufferedInputStream;
@@ -45,6 +47,7 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     private final Operation<Q, R> operation;
     private final Admission admission;
     private final ConnectionGuard connection;
+    private final ThreadLoad threadLoad;
     private final Reservation reservation;
     private final int maxInlineBytes;
     private final long startNanos = System.nanoTime();
@@ -57,7 +60,8 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     public OperationCall(
             Operation<Q, R> operation, Admission admission, ConnectionGuard connection, int maxInlineBytes) {
         this.maxInlineBytes = maxInlineBytes;
-        body = new RequestBody(admission.getThreadLoad(connection.getLoop()).getBodyBuffers(), maxInlineBytes);
+        threadLoad = admission.getThreadLoad(connection.getLoop());
+        body = new RequestBody(threadLoad.getBodyBuffers(), maxInlineBytes);
         this.operation = operation;
         this.admission = admission;
         this.connection = connection;
@@ -186,8 +190,8 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     }
 
     private void startRequest() {
-        if (operation.isSheddable()
-                && !admission.getThreadLoad(connection.getLoop()).tryAdmitRequest(connection, System.nanoTime())) {
+        long nowNanos = System.nanoTime();
+        if (operation.isSheddable() && !threadLoad.tryAdmitRequest(connection, nowNanos)) {
             throw admission.threadOverload;
         }
         reservation.addBytes(Math.max(Reservation.MIN_BYTES, body.getBytes().size()));
@@ -196,10 +200,17 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
         ByteString completeBody = isInline ? body.getBytes() : body.detachBytes();
         endUpload(State.RUNNING);
         holderCount.incrementAndGet();
-        if (isInline) {
-            executeRequest(completeBody);
+        if (!operation.isScoring()) {
+            if (isInline) {
+                executeRequest(completeBody);
+            } else {
+                admission.bulkExecutor.execute(() -> executeRequest(completeBody));
+            }
+        } else if (isInline) {
+            threadLoad.getScoringScheduler().submitCall(new QueuedCall(completeBody), nowNanos);
         } else {
-            admission.bulkExecutor.execute(() -> executeRequest(completeBody));
+            admission.bulkScoringCalls.addCall(new QueuedCall(completeBody));
+            admission.bulkExecutor.execute(() -> admission.bulkScoringCalls.executeNextCall(System.nanoTime()));
         }
     }
 
@@ -261,6 +272,37 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     private void releaseHolder() {
         if (holderCount.decrementAndGet() == 0) {
             reservation.releaseBytes();
+        }
+    }
+
+    private final class QueuedCall implements ScoringQueue.Call {
+        private final ByteString completeBody;
+
+        QueuedCall(ByteString completeBody) {
+            this.completeBody = completeBody;
+        }
+
+        @Override
+        public long getStartNanos() {
+            return startNanos;
+        }
+
+        @Override
+        public int getBodyBytes() {
+            return completeBody.size();
+        }
+
+        @Override
+        public void executeCall() {
+            executeRequest(completeBody);
+        }
+
+        @Override
+        public void refuseCall() {
+            body.clear();
+            reservation.releaseBytes();
+            TuvaluException error = operation.recordFailure(admission.threadOverload);
+            Admission.paceRefusal(threadLoad.getHeaderRefusals(), connection.getLoop(), () -> sendError(error));
         }
     }
 }

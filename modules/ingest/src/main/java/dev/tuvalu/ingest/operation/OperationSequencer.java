@@ -83,7 +83,7 @@ public final class OperationSequencer {
 
     /** Thread-safe. */
     public CompletableFuture<Token> sendOperation(String batchId, RowOperation operation) {
-        AppendBatchRequest batch = encodeOperation(batchId, operation);
+        AppendBatchRequest batch = encodeOperation(batchId, operation, loop.getUnixMillis());
         if (beginsRestore(operation) || operation.hasCarriedDeletions()) {
             AppendBatchRequest fence = addFence(batch, RowKeys.getDefaultInstance());
             return LoopFutures.callOnLoop(loop, () -> appendWithMarkers(fence), Function.identity());
@@ -91,15 +91,18 @@ public final class OperationSequencer {
         return LoopFutures.callOnLoop(loop, () -> appendAfterBarrier(batch), Function.identity());
     }
 
-    /** Thread-safe. */
-    public CompletableFuture<Token> sendDeletion(String batchId, RowOperation operation) {
-        AppendBatchRequest batch = encodeOperation(batchId, operation);
+    /** {@code originalUnixMillis} is 0, unless a follower repeats another cluster's deletion. Thread-safe. */
+    public CompletableFuture<Token> sendDeletion(String batchId, RowOperation operation, long originalUnixMillis) {
+        long unixMillis = originalUnixMillis == 0 ? loop.getUnixMillis() : originalUnixMillis;
+        AppendBatchRequest batch = encodeOperation(batchId, operation, unixMillis);
         RowKeys keys = operation.getDeletedKeys();
         AppendBatchRequest.Builder unfenced =
                 encodeOperation(
                                 batchId,
-                                RowOperation.newBuilder().setAnnouncedKeys(keys).build())
+                                RowOperation.newBuilder().setAnnouncedKeys(keys).build(),
+                                unixMillis)
                         .toBuilder()
+                        .setFromFollower(originalUnixMillis != 0)
                         .setRoutingHashHigh(batch.getRoutingHashHigh())
                         .setDeadlineNanos(batch.getDeadlineNanos());
         var record = DeletionAnnouncement.newBuilder()
@@ -231,13 +234,13 @@ public final class OperationSequencer {
     }
 
     /** The routing hash is the number of the partition, which the fingerprint selects. The beginnings of restores share one, which orders them. */
-    private AppendBatchRequest encodeOperation(String batchId, RowOperation operation) {
+    private AppendBatchRequest encodeOperation(String batchId, RowOperation operation, long unixMillis) {
         ByteString bytes = operation.toByteString();
         Fingerprint fingerprint = Fingerprint.computeForOperation(batchId, bytes);
         if (operation.hasDeletedKeys() || operation.hasAnnouncedKeys()) {
             // The time differs between attempts, so the fingerprint omits it.
             bytes = operation.toBuilder()
-                    .setDeletionTimestamp(loop.getUnixMillis())
+                    .setDeletionTimestamp(unixMillis)
                     .build()
                     .toByteString();
         }

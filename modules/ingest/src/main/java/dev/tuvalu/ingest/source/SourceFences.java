@@ -2,6 +2,7 @@ package dev.tuvalu.ingest.source;
 
 import com.google.common.primitives.Longs;
 import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.NumberKnots;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.SourceFence;
@@ -12,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -45,16 +47,16 @@ public final class SourceFences {
         }
     }
 
-    private final Schema schema;
+    private final Supplier<Schema> currentSchema;
     private final int maxIdCount;
     private final Deque<IdFence> idFences = new ArrayDeque<>();
     private int idCount;
     private CompletableFuture<Long> generalEndOffset;
 
-    public SourceFences(long takeoverOffset, Schema schema) {
-        this.schema = schema;
+    public SourceFences(long takeoverOffset, Supplier<Schema> currentSchema) {
+        this.currentSchema = currentSchema;
         generalEndOffset = CompletableFuture.completedFuture(takeoverOffset);
-        maxIdCount = MAX_RETAINED_IDS / schema.partitionCount();
+        maxIdCount = MAX_RETAINED_IDS / currentSchema.get().partitionCount();
     }
 
     /** A deletion of more IDs is a general fence. */
@@ -93,20 +95,30 @@ public final class SourceFences {
         if (!hasObserved(request, generalEndOffset)) {
             return true;
         }
-        if (idFences.isEmpty() || hasObserved(request, idFences.getLast().endOffset())) {
+        // A follower has the order of events and deletions from another cluster.
+        if (request.getFromFollower()
+                || idFences.isEmpty()
+                || hasObserved(request, idFences.getLast().endOffset())) {
             return false;
         }
         List<IdFence> unobserved = idFences.reversed().stream()
                 .takeWhile(fence -> !hasObserved(request, fence.endOffset()))
                 .toList();
+        Schema schema = currentSchema.get();
+        if (!schema.canRead(request.getBatch())) {
+            return true;
+        }
         var events = new EventBatch(schema);
         events.addAll(request.getBatch());
         return IntStream.range(0, schema.getFeatureCount())
-                .anyMatch(feature -> isColumnFenced(events, feature, unobserved));
+                .anyMatch(feature -> isColumnFenced(schema, events, feature, unobserved));
     }
 
-    private boolean isColumnFenced(EventBatch events, int feature, List<IdFence> fences) {
-        long[] ids = Arrays.copyOf(events.getColumn(feature), events.getIdStart(feature, events.getSize()));
+    private static boolean isColumnFenced(Schema schema, EventBatch events, int feature, List<IdFence> fences) {
+        long[] values = Arrays.copyOf(events.getColumn(feature), events.getIdStart(feature, events.getSize()));
+        long[] ids = schema.getFeature(feature).isNumeric()
+                ? Arrays.stream(values).flatMap(NumberKnots::listRowIds).toArray()
+                : values;
         Arrays.sort(ids);
         int table = schema.getFeature(feature).table();
         return fences.stream().anyMatch(fence -> fence.appliesToTable(table) && haveCommonId(ids, fence.sortedIds()));

@@ -44,8 +44,13 @@ final class BatchKeys {
         keyIndex.clear();
         keyIndex.reserveKeys(totalIdCount);
         rowIndexes.clear();
+        rowIndexes.omitFeatures(schema.disabledFeatures(), eventCount);
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
             int table = schema.getFeature(feature).table();
+            if (!schema.isEnabled(feature)) {
+
+                continue;
+            }
             long[] ids = events.getColumn(feature);
             if (schema.getFeature(feature).isNumeric()) {
                 rowIndexes.addNumbers(
@@ -99,7 +104,8 @@ final class BatchKeys {
     }
 
     private boolean hasUntrainedIds(int feature) {
-        return trainedIdLimits[feature] < schema.getFeature(feature).getMaxRowCount();
+        return schema.isEnabled(feature)
+                && trainedIdLimits[feature] < schema.getFeature(feature).getMaxRowCount();
     }
 
     private int getTrainedStart(EventBatch events, int feature, int event) {

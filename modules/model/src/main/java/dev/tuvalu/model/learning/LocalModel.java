@@ -2,7 +2,6 @@ package dev.tuvalu.model.learning;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
@@ -99,8 +98,12 @@ public final class LocalModel implements AutoCloseable {
         rowGradients.forEach(accumulator::addGradients);
         ShardTable table = tables[shard];
         EncodedStep step = encoders[shard].encodeStep(table, accumulator, clockMillis, roundingRandom);
-        SkipChanges skips =
-                skipEncoder.encodeSwipes(table.getSkipStore(), accumulator.getSwipes(), 0, SkipRetention.UNLIMITED);
+        SkipChanges skips = skipEncoder.encodeSwipes(
+                table.getSkipStore(),
+                accumulator.getSwipes(),
+                encoders[shard].listUpdatedRows(accumulator),
+                0,
+                SkipRetention.UNLIMITED);
         table.applyStep(table.getMinVersion() + 1, clockMillis, step.rows(), step.optimizer(), step.dormant(), skips);
     }
 
@@ -116,22 +119,15 @@ public final class LocalModel implements AutoCloseable {
     }
 
     private static Schema withoutExpiry(Schema schema) {
-        return new Schema(
-                schema.features().stream()
-                        .map(feature -> new Schema.Feature(
-                                feature.name(),
-                                feature.side(),
-                                TTL,
-                                feature.table(),
-                                feature.idType(),
-                                feature.optional(),
-                                feature.maxIds()))
-                        .collect(ImmutableList.toImmutableList()),
-                schema.objectives(),
-                schema.maxValues(),
-                schema.actionLabels(),
-                schema.dimension(),
-                schema.shardCount(),
-                schema.partitionCount());
+        return schema.withFeatures(schema.features().stream()
+                .map(feature -> new Schema.Feature(
+                        feature.name(),
+                        feature.side(),
+                        TTL,
+                        feature.table(),
+                        feature.idType(),
+                        feature.optional(),
+                        feature.maxIds()))
+                .toList());
     }
 }

@@ -60,8 +60,10 @@ public final class Ranker {
         if (maxDepth > 0) {
             reaction.computeDepths(candidateCount, depths);
         }
+        // For a request without weights, this getter allocates an empty map.
+        boolean hasWeights = request.getObjectiveWeightsCount() > 0;
         for (int candidate = 0; maxDepth > 0 && candidate < candidateCount; candidate++) {
-            scores[candidate] = request.getObjectiveWeightsCount() > 0
+            scores[candidate] = hasWeights
                     ? (float) (predictions[candidate] - depths[candidate] * 2 * sumRange)
                     : SkipReaction.demoteProbability(probabilities[0][candidate], depths[candidate], maxDepth)
                             * maxValues[0];

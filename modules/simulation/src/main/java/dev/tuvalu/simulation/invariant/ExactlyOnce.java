@@ -69,7 +69,9 @@ final class ExactlyOnce implements Invariant {
             step.findDenseModel().ifPresent(model -> {
                 expectedDenseEventCount = model.getEventCount();
                 verify(
-                        history.getEncodedNetwork(step.version()).equals(model.getNetwork()),
+                        history.getEncodedNetwork(step.version()).equals(model.getNetwork())
+                                || SchemaKeepsModel.isConversion(
+                                        history, model.getNetwork(), history.getEncodedNetwork(step.version())),
                         "The dense network is not the restored one: version=%s",
                         step.version());
             });

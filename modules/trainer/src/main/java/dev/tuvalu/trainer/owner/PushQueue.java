@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +38,12 @@ final class PushQueue {
         arrived.add(new QueuedPush(NO_PARTITION, Push.getDefaultInstance(), operation));
     }
 
-    /** Removes the next push that may follow {@code watermarks} and whose partition is not held; returns null if there is none. */
+    /** Removes the next push that may follow {@code watermarks} and is not held; returns null if there is none. */
     @Nullable
-    QueuedPush pollPush(LogPosition[] watermarks, IntPredicate isHeld) {
+    QueuedPush pollPush(LogPosition[] watermarks, Predicate<QueuedPush> isHeld) {
         for (var iterator = waitingByPartition.values().iterator(); iterator.hasNext(); ) {
             Deque<QueuedPush> waiting = iterator.next();
-            if (!isHeld.test(waiting.element().partition())
-                    && isReady(waiting.element().push(), watermarks)) {
+            if (isReady(waiting.element().push(), watermarks) && !isHeld.test(waiting.element())) {
                 QueuedPush queued = waiting.remove();
                 if (waiting.isEmpty()) {
                     iterator.remove();
@@ -54,8 +53,8 @@ final class PushQueue {
         }
         for (QueuedPush queued = arrived.poll(); queued != null; queued = arrived.poll()) {
             if (!waitingByPartition.containsKey(queued.partition())
-                    && !isHeld.test(queued.partition())
-                    && isReady(queued.push(), watermarks)) {
+                    && isReady(queued.push(), watermarks)
+                    && !isHeld.test(queued)) {
                 return queued;
             }
             waitingByPartition

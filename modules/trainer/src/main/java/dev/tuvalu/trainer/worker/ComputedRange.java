@@ -12,6 +12,7 @@ import java.util.OptionalLong;
  * @param parts the gradients or the operation by shard; empty if the entries hold neither
  * @param predecessors see {@code Push.after_offsets}
  * @param tick see {@code Push.tick}
+ * @param fieldCount see {@code Push.field_count}
  */
 record ComputedRange(
         LogPosition fromPosition,
@@ -19,4 +20,5 @@ record ComputedRange(
         List<ByteString> parts,
         boolean isOperation,
         Token predecessors,
-        OptionalLong tick) {}
+        OptionalLong tick,
+        int fieldCount) {}

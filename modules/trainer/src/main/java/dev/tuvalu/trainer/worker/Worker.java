@@ -112,7 +112,12 @@ public final class Worker {
                 partition,
                 pusher.getEndPosition().orElseThrow().offset(),
                 trainedOffset);
-        pipeline = new BatchPipeline(context, events.getAttempt(), feed, pusher, quality.getMonitor());
+        pipeline = new BatchPipeline(
+                context,
+                events.getAttempt(),
+                feed,
+                pusher,
+                quality.createRecorder(partition, context.node()::getNanos));
     }
 
     private void retryEvents() {
