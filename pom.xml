@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tuvalu</groupId>
   <artifactId>tuvalu-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>Tuvalu</name>
   <description>Online learning with exactly-once training and incremental serving.</description>
@@ -33,7 +33,6 @@
     <module>modules/dataset</module>
     <module>modules/snapshot</module>
     <module>modules/replay</module>
-    <module>modules/follow</module>
     <module>modules/loadgen</module>
     <module>modules/kafka</module>
     <module>modules/cli</module>
@@ -236,7 +235,7 @@
         <version>3.6.1</version>
         <configuration>
           <!-- Each fork's heap could otherwise grow to a quarter of the machine's memory. -->
-          <argLine>${runtime.flags} -XX:ErgoHeapSizeLimit=6g</argLine>
+          <argLine>${runtime.flags} -XX:ErgoHeapSizeLimit=12g</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- Most test classes are single-threaded, and a module's tests delay the build of its dependents. -->

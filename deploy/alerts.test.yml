@@ -213,7 +213,6 @@ tests:
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="table_memory_exhausted"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="settings_differ"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="token_file_invalid"}', values: 1+0x60 }
-      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="labels_changed"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="drain_blocked"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="zone_loss_unsafe"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="node_without_zone"}', values: 1+0x60 }
@@ -239,7 +238,6 @@ tests:
           - { labels: '{alertname="TuvaluTableMemoryExhausted"}', value: 1 }
           - { labels: '{alertname="TuvaluSettingsDiffer"}', value: 1 }
           - { labels: '{alertname="TuvaluTokenFileInvalid"}', value: 1 }
-          - { labels: '{alertname="TuvaluLabelsChanged"}', value: 1 }
           - { labels: '{alertname="TuvaluDrainBlocked"}', value: 1 }
           - { labels: '{alertname="TuvaluZoneLossUnsafe"}', value: 2 }
 

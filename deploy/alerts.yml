@@ -73,7 +73,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: A restore or a rollback has not finished, so the model is partly restored
+          summary: A restore has not finished, so the model is partly restored
           runbook: Undoing bad events
       - alert: TuvaluLedgersUnderReplicated
         expr: max by (job) (tuvalu_cluster_unhealthy{cause="ledgers_under_replicated"} == 1)
@@ -210,13 +210,6 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The live AUC is {{ $value | printf \"%.3f\" }}"
-          runbook: Bad model
-      - alert: TuvaluLabelsChanged
-        # The trainers have already waited for a minute of evidence.
-        expr: max by (job) (tuvalu_cluster_unhealthy{cause="labels_changed"} == 1)
-        labels: { severity: warning }
-        annotations:
-          summary: An objective's label rate or calibration has changed suddenly
           runbook: Bad model
       - alert: TuvaluModelMiscalibrated
         expr: |

@@ -84,9 +84,3 @@ was wrong about the cost of a miss. None of these causes has been confirmed by a
 
 Freshness rose to 5.8 s and then to 3.2 s in the first run. Both peaks began when a trainer's probation ended and work returned to it. Its shards changed hands within a second, so the
 worker is the suspect.
-
-## Details in release 0.3.0
-
-A new row in a full active set is activated by its second update. A scorer sends the keys of all its requests in rounds, with one call per holder. It makes at most 1,600 calls per second,
-a holder receives at most 4,000, and a holder with eight open calls is skipped. More load therefore makes calls larger, not more numerous. A call is hedged after `serving.hedge_delay`, within a budget in keys.
-A request with more than 1,024 dormant keys gets 1 ms more of timeout and hedge delay per key.

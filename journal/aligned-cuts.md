@@ -19,9 +19,6 @@ coordinator disappears. A first round without a hold keeps a missing owner from 
 The maximum can lie inside a large entry, where a source has no offset. An owner therefore continues to the next boundary between entries. A replaced worker can end its ranges
 elsewhere; the coordinator then sees unequal watermarks, and fails the attempt.
 
-The first version failed an alignment after 4 s, to keep the hold short. That guess was wrong: a shard is free after its own step, so only the slow shard aligns for long, and it has no
-idle time to lose. A shard that stayed further behind failed every cut. The calls are now long polls, and the client carries the unfinished cut, so the coordinator still stores nothing.
-
 ## The sources at the cut
 
 That choice has a cost: the cut is behind the log's end, where the leader has the sources.
@@ -31,17 +28,6 @@ That choice has a cost: the cut is behind the log's end, where the leader has th
 | The dense shard's steps carry the sources | It survives any failover, but adds about 400 KB/s to that log forever, and states of up to 1 MiB to steps. |
 | The command polls the summaries, like a standby | It needs the ingest node's logic, and memory for the whole backlog. |
 | **An undo log in the leader** | Chosen. It is about 240 bytes per untrained batch, up to a 64th of `ingest.max_backlog`. A takeover loses it, and the command then waits for a new barrier and cuts again. |
-
-## A rewind under a running consumer
-
-The holds on sources had also covered the moment between a restore's comparison of an offset and its update. Without them, a batch in that moment failed the restore.
-
-| Option | Outcome |
-|---|---|
-| Ignore the batch, and rewind | Wrong: it has trained the restored rows, and would be trained again. |
-| Repeat the restore | It never ends under a busy consumer. |
-| Leaders refuse sources from the beginning to the finish | That is the hold again, with state in every partition's header. |
-| **Trainers refuse the record of deletions until the finish** | Chosen. The beginning already fences a consumer until it has read that record. It covers the whole restore, but not `replay`, which names no barrier. |
 
 ## What the files hold
 

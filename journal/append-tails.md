@@ -72,5 +72,5 @@ append on a second thread, which no setting avoids.
 - **Reusing journal files** would save the discards and a quarter of each fsync. BookKeeper's records have no generation, so a replay would take a reused file's old records for new ones,
   and `JournalRepair` would take them for damage.
 - **Journal files as entry logs** would halve the bytes. Both have the same records, so the index could point into a closed journal file. It changes the
-  stored format, the repair of torn files and garbage collection. It was [built later](single-write.md).
+  stored format, the repair of torn files and garbage collection. This is the largest remaining gain.
 - **Compressing event entries.** IDs are 32 of an event's 34 bytes, and hashed IDs do not compress.

@@ -121,11 +121,3 @@ fails. Two replicas that shared one core were offered 12,000 requests/s, about t
 | New routing | 6,588 | 627 |
 
 Batches are still retried until their timeout, because that is how ingest's backpressure reaches a sender.
-
-## The limits of release 0.3.0
-
-A replica's cost is its peak EWMA of the latency, with a time constant of 500 ms, times one more than the client's pending calls to it. `OVERLOADED` raises the estimate, and so does an `age_ms` above 1,000,
-so that a lagging replica has CPU to catch up. A call's third pending attempt avoids a zone that has the other two.
-
-A connection holds at most 4,096 pending calls, and 128 for 200 ms after a refusal. A batch of scoring calls counts as three, and its refusal lowers that limit to the calls still pending, at least 12.
-Each attempt of a write has a `deadline_unix_ms` by the receiving node's clock, at most half a retry horizon ahead, so a proxy cannot deliver it late.

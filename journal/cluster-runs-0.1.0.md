@@ -1,6 +1,6 @@
 # Release 0.1.0 on a cluster
 
-Each figure of Tuvalu's is from one run of [`tuvalu bench`](../docs/benchmark.md) whose audit passed. The machines are cloud VMs (AMD EPYC,
+Each figure of Tuvalu's is from one run of [`tuvalu bench`](../docs/performance.md#the-benchmark) whose audit passed. The machines are cloud VMs (AMD EPYC,
 4 GiB per core, Temurin 25) on shared hosts. Their traffic passes through a tunnel that runs on their own cores, and their
 speeds differ by up to a factor of two.
 

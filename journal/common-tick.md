@@ -69,9 +69,3 @@ the last replica sets the freshness and spare CPU sets the request rate, I expec
 
 Building a step takes 1.0 ms at the median, or 0.5 ms at the higher rate, which bounds the gain of building it during the previous append. A version with two appends in flight crashed on its head reads and has no figures.
 A safe one would need a table that hides uncommitted steps from pulls, checkpoints and donors, and rolls them back.
-
-## Details in release 0.3.0
-
-An ingest node with unacknowledged batches holds further small ones until a common tick of 5 ms. Each partition then appends one entry per tick, and each storage node fsyncs once for all of them.
-The leader sends an entry to its worker when the append begins, so computing overlaps with the commit. An owner steps as soon as a tick's pushes have arrived, or half a tick after the first. A quiet worker does not wait for the tick.
-An idle log gets a heartbeat entry twice a second, or up to eight times with a short `serving.max_lag` or a TTL below 100 s.

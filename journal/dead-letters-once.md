@@ -60,14 +60,3 @@ once the original's consumer had passed it. The index then had a floor above the
 | A random ID per span, and a new span after each update of the source | Chosen. A repair changes the incarnation, so it needs no further mark |
 
 `SharedDeadLetterTopicTest.trainsEachRecordOnceAfterARewindOfTheOriginal` covers both failures.
-
-## The final rule
-
-Each source stores its latest 64 *spans*: the offsets that one incarnation of the cluster has consumed without a rewind. A dead letter names its origin in the headers `tuvalu.source`, `tuvalu.cluster` and `tuvalu.span`.
-
-| Dead letter | It is trained if |
-|---|---|
-| Beyond its source's offset, or of a span that a rewind has replaced | Never. The original is read again. |
-| From before those spans, or before its source was removed or set to a lower offset | It names this cluster's ID, and a group that has a source here. The consuming group counts. |
-| Of an earlier release, which names no cluster | Its group has a source here. If two clusters shared that group, each trains those of both. |
-| A corrected record | Always |

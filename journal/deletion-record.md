@@ -55,11 +55,3 @@ Refusals are rare, so the consumer reads the whole record each time, and the inc
 
 The announcement takes a step of its own. In the simulated flood of deletions, the worst freshness rose to 332 ms, above the limit of 250 ms.
 An ingest node now runs 4 deletions at once in place of 8, which restores the earlier rate of steps and halves that of calls.
-
-## Details in release 0.3.0
-
-A consumer's batch and a restore's update of offsets name the barrier at which their sender read the trainers' state. A partition's leader refuses them if a fence follows that barrier.
-The beginning of a restore and a takeover are fences for all of them. Before its own barrier, a deletion logs an announcement, which fixes its time and is a fence in every partition for the batches that name one of its IDs.
-The announcement and the deletion go to one partition, whose leader logs the deletion itself if the call does not. An entry waits only for entries that were committed before its append, so the waits form no cycle.
-
-A leader retains the latest 4,096 IDs, and for 30 s up to 8M divided by `cluster.partitions`. A fence whose IDs it drops applies to every batch, as does a deletion of over 1M IDs divided by that number.

@@ -85,7 +85,7 @@ differences of 3 ms at p99 are noise. From the third row on, a holder may have e
 
 When a holder was then stopped, its scorers all turned to the same copy, which stalled once: 149 ms at p99, with refusals. Scorers now order the other
 copies differently, and only a second refusal of a key lowers their limit. Holders also stopped relaying to scorers, which would have been 48 streams on each. The gains of those three
-were not measured separately. The [run with a billion rows](peak-0.2.0.md#a-billion-rows) then had 5 ms in the scorer instead of 12. It also had four holders per copy instead of six, and a tick of 20 ms.
+were not measured separately. The [run with a billion rows](../docs/performance.md#a-billion-rows) then had 5 ms in the scorer instead of 12. It also had four holders per copy instead of six, and a tick of 20 ms.
 
 | Cores in that run | Requests or calls | Disk | Steps | Network tunnel |
 |---|--:|--:|--:|--:|
@@ -112,9 +112,3 @@ peers in that time, so the cheaper reads probably gave most of the gain.
 | 10 scorers and 4 holders, which read one page at a time | Three of 30 s | 15, 14, 16 | 32, 29, 34 | 16 |
 
 Neither refused a request. Full replicas need fewer machines and halve the median, so use them while the model fits on one disk.
-
-## Details in release 0.3.0
-
-A row with many events may idle up to 16 times as long before it is demoted, and a step demotes at most 8 MiB beyond its own rows. The pages of one call are read together, with Linux's asynchronous I/O.
-A node caches the rows that it has read or demoted until a step removes them, so a worker's pull also serves the owner's step. A checkpoint rewrites the memory, the recent levels, and only those bases that have changed.
-A takeover aborts a checkpoint, and the next one is faster by the factor by which the log has outgrown its limit.

@@ -49,9 +49,7 @@ Much of the gain is the cache's. A replica's rows are a third smaller than a tra
 - **Merging whenever the base has too many removals** would move the rows in use into the base, whose promotions would cause the next merge. Each level is rewritten alone instead.
 - **Dividing by the event count itself** gave 0.142 misses per event, but nothing more with shifting popularity, and it keeps a formerly popular row up to 256 times as long.
 - **Reading the recent level first** cost cold keys 0.7% more pages.
-- **A least queue limit of 64** refused 3 of 120 requests at 60% load on disks with 1,500 reads per second. The limit 96 passed that test only by its seed: with serving groups it failed 9 of 12 seeds, and 128 fails none. The admitted latency on real disks was not measured again.
-- **A larger simulated cache for `SlowDiskPullTest`** hid that a pull's timed-out attempt kept reading, and so halved the speed of its retry. A request now names its timeout, at which the disk stops.
-  With a cache of 250 rows, that test's pull had taken 51 s, and its batch was not trained within 60 s.
+- **A least queue limit of 64** refused 3 of 120 requests at 60% load on disks with 1,500 reads per second.
 
 ## What remains
 
@@ -61,10 +59,3 @@ admitted p99 of 41 and 37 ms, and training fell more than 5 s behind. That **mis
 - An owner's step waited 200 to 360 ms there, probably for a few reads behind the workers' pulls. The cache keeps no absent key, so a false positive of a filter is read twice.
 - Nodes that share a disk do not give training priority over scoring.
 - The first demotions have not been measured at the peak again.
-
-## The rules in release 0.3.0
-
-- A node reserves 1.4 bytes per row for its whole disk, up to a third of `table.max_memory`, and writes no file while the model fits in the rest. Its cache has at least 8 MiB.
-- A model that filled the memory before it had disks gets a lower row capacity than a new cluster, because a table never frees memory. Where rows have taken the memory of the files' summaries, standbys are given up before rows.
-- A replica queues about 10 ms of reads, and at least 128. It passes further and late reads to a peer, within a budget that only timely reads and successful hedges refill. A rows call with 128 or more IDs waits up to 2 s for admission.
-- A copy stops taking steps once a 32nd of the heap waits for its disk. An owner loses its shards to their standbys once it waits for the disk or has completed no file for 10 s. Without a healthy standby, its rows keep expiring while it takes steps.

@@ -97,15 +97,3 @@ Optional columns had the same weakness: a renamed one was simply absent. Refusin
 history in which a feature was added later, so only a file that has another unused column in its stead is an error.
 
 `import` had its own CSV and JSON parsers, and so none of these rules. It now supplies only a `RecordType` to the scanner of event files.
-
-## Ambiguous values
-
-One value often has two valid readings, so the reader judges the whole column.
-
-| Kind | Refused | Read as written |
-|---|---|---|
-| Rounded IDs | More distinct IDs than chance explains have only zeros after 15 digits (a spreadsheet), are the shortest decimals of float64s (JavaScript, jq 1.6), or are their exact values (a cast and back). Each file is sampled, and so is the whole input. Weak evidence is a note. | Multiples of 4,096, such as Snowflake IDs with the sequence number 0; IDs that end in a visible counter; a small share of such IDs among exact ones (1% of 19-digit IDs with four zeros is about the limit) |
-| List separators | No list has the usual separator, or the joined parts also occur alone, or both first and last. `-`, `_` and `.` need the evidence of the parts, and its last kind counts only if no list has the usual separator. | UUIDs, and slugs such as `red-fox` and `blue-owl`. Pass `--list-separator` if those are lists. |
-| `None` or `nan` without quotes in a list of strings | The column has other words without quotes in brackets, as DuckDB writes them. `--verbatim-ids` reads an ID, unless the list has quotes that only Python writes; `--null` omits it. | Otherwise it is Python's null. This is a note. |
-| A delimiter at the end of a line | Another row has fewer fields, and the last column may be empty or its value also fits the column before it. | Every row has it. This is a note. |
-| A later header | It names two used columns, and lacks another. Or it is an invalid row without a number, a date, a label or a value of the first rows, which repeats a name of the header or has texts where rows have several numbers. | Among rows of strings, a header that renames every column is an invalid row. |

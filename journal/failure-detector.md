@@ -102,11 +102,3 @@ pauses and kills at once, on every coordinator and ingest node. Acknowledgements
 
 The [second run](performance-cluster.md#failures-at-peak) had one cascade. After an ingest node was paused, the probes of two others became late, presumably from its load and the clients' retries, and each lost its partitions in turn.
 [The limit on slow nodes](spare-capacity.md) now prevents that. Apart from that and five replicas before the load, the log of one coordinator has no node that was marked without a fault.
-
-## Details in release 0.3.0
-
-Probes run every 20 ms while events arrive, and about three times a second otherwise. I/O threads respond, so queued work does not delay them. A node also probes any ingest node or trainer to which a stream or a forwarded batch has failed,
-and the trainers of a shard whose head is late. Those probes have 9 KiB, unless such a one has succeeded within 5 s.
-
-A node without work may show no symptom, which is why its period as a slow node doubles with each recurrence. Beyond the third that a role spares, a node without symptoms returns after a fifth of its period.
-Scorers and holders count separately. A slow trainer that sends heartbeats keeps each copy until the new owner writes. A trainer that has work spends at most a quarter of a thread on loading each new standby.

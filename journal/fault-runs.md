@@ -225,61 +225,3 @@ These results are from 12 cores of a 32-core machine that other work kept at a l
 |---|---|---|---|---|
 | `power-loss` | 20 of 20 trials, 64M events | 125,000 to 213,000 | 4 to 10 | Scoring 0.1 to 5.8 s after the shards were loaded |
 | `full-disk` | 5 of 5 trials, 5.3M events | 99,000 to 108,000 | 5 or 6 | Exact counts 7 to 15 s after the space returned |
-
-## Conditions tested for each promise
-
-These are the conditions under which the [promises](../docs/guarantees.md#promises) of release 0.3.0 are tested, and the tests that their page does not name.
-
-| Promise | Conditions | Further tests |
-|---|---|---|
-| P1 | Power loss on one and on all machines, with torn writes; destroyed machines; empty, old, copied and full disks; forgotten fences; a corrupt copy | `ForgottenFenceIT`, `ReplicationAuditIT`, `MetadataRecoveryIT`, `scripts/test-disk-faults` |
-| Zones | A zone's power loss, isolation, destruction and return; a second zone's destruction just after that return; restarts during the outage; a cluster that gains zones | `ZonePlacementTest` |
-| P2 | Crashes, pauses and partitions of every role; late appends; duplicates through other ingest nodes; competing consumers | The benchmark's audit |
-| P3 | Steady state, and one slow node | |
-| P4 | Relay loss, catch-up, and reads during growth, expiry and row reuse | |
-| P5 | Restarts, reads through peers, deposed owners | |
-| P6 | Relays delayed by 40 s, cut-off replicas, training outages, clock jumps | |
-| P7 | Event rates above capacity, and single failures | |
-| P8 | Mass expiry, returning IDs, outages, the row capacity | |
-| F1 | 500,000 events/s on one moving row | `tuvalu bench --viral-rate` |
-| F2 | 1.5 times the live bandwidth; the peak load; one 38 GB shard | `CatchUpBenchmark` |
-| F3 | 36M new IDs an hour, for 26 TTLs; full tables | `scripts/benchmarks/expiry.sh` |
-| Failover | Each role killed, paused or cut off; one-way partitions | `tuvalu bench` |
-| Drains | Trainers, ingest nodes and replicas | `scripts/benchmarks/hand-over.sh` |
-| Rolling upgrades | Two builds with different formats of steps and placements; missing nodes; a restore of the coordinators | `RollingRestartTest`, `FormatGateTest` |
-| Snapshots | Kills and pauses of trainers and ingest nodes, a backlog, rows on disk, Kafka, S3 | `RestoredSourcesTest` |
-| Followers | Faults in both clusters; killed and concurrent commands; other layouts | `FollowTest` |
-| Restores | Full tables, a killed command, concurrent restores and deletions, restarts of all trainers | `DeletionRecordTest` |
-| Rollbacks | The simulation's faults, interrupted and concurrent commands, rows on disk, evictions, sources, deletions | |
-| Erasure | No traffic; restarted and read-only storage nodes; long-lived checkpoints. The hour is computed for the default intervals. | `DeletionIT`, the checker |
-| Dormant rows | Full and slow disks; lost, corrupt, old and foreign files | Every invariant, `DiskOverloadTest` |
-| Cluster identity | A new cluster with the same addresses and secret | `ClusterIdentityTest` |
-| Cluster secret | Missing and wrong credentials | `AuthenticationTest` |
-
-## Release 0.3.0
-
-Both testers were models that had written none of the code. They ran real processes on one busy 32-core machine, and most scenarios once.
-
-**Storage and the model's lifecycle,** on `327c9882`. Counts were exact after five power losses with torn blocks, kills of all storage nodes, directories moved with `cp` and `tar`, and the replacement of every disk.
-So were rollbacks during a zone's outage, a follower across a schema change, and an interrupted promotion with Kafka records. With default settings and one failover, deleted IDs left every file within 21 to 26 minutes.
-`labels_changed` appeared 50 s after the positive labels had fallen by 30%.
-
-**The promises,** on `8cc77df8`, with nine clusters of three zones and 1,265,996 events. No comparison failed.
-
-| Promise | Comparisons |
-|---|--:|
-| Exact counts, at the end and during faults | 3,498,938 |
-| Resent batches are duplicates; an isolated zone acknowledges nothing | 55,339; 421 |
-| Versions rise; steps are atomic | 931,963; 1,878,442 |
-| Tokens and barriers | 738,049 |
-| No silent staleness | 319,333 |
-| Deleted IDs stay deleted | 593,676 |
-| Three skips, 3,080 of them across a failover | 48,273 |
-| A snapshot is one cut | 38,926 |
-
-A failover delayed an acknowledgement by at most 1.4 s. The scoring p99 was 18 to 93 ms from a Python client, and above 50 only at a load average near 100 or more.
-The runbook's procedure for a lost zone omitted `tuvalu remove`. After 2 of 7 reconnections, 3 or 4 ledgers stayed under-replicated until the tester's timeouts of 90 and 150 s; that is a [known issue](../docs/known-issues.md#readiness).
-This second run had no overload, dormant rows, serving groups, gRPC, Kafka, upgrade or TLS, and its checker was not tried on injected violations.
-
-Of 93 scripts that reproduce earlier bugs, 89 passed on `327c9882`. Two erasure scripts shorten every interval except the new `log.retention`, and passed once that was shortened too.
-Two missed time limits at load averages of 200 to 540, and passed with a higher priority or less load.

@@ -47,10 +47,3 @@ finds the 64 MiB for which a restart waits, so `FullDiskIT` mounts 700 MiB.
 That also meant that a node restarted with 64 MiB free and then asked for 142. Waiting for more would keep a node down whose entries a
 recovery needs, so the start shrank instead: the index's log is now 18 MiB, and the ledger database preallocates nothing. A restart also
 waits for the size of the journal, which its replay writes again.
-
-## The rules in release 0.3.0
-
-In the reserve, no machine counts for more space than the one with the third most, and nodes with the same `node.host` are assumed to share a disk.
-
-Ledgers share files of 64 MiB. A file that is under 20% live is compacted within 5 s, one under 50% within 2 minutes, and any other loses its deleted ledgers within three times `checkpoint.interval`.
-Most space therefore returns within about 30 s of a ledger's deletion, or `log.orphan_delay` later after a failover.

@@ -64,9 +64,3 @@ its shards for ever. `failed-disk-trainer` showed visibility within 0.7 s withou
 Enforcing every limit would fail nearly every run on a shared machine: at a load average of 40 on 32 cores, the scoring p99 outside faults
 was 62 to 79 ms. `scripts/test-history` therefore enforces the limits that are measured in seconds, and only reports scoring and the ratios.
 In three later runs, that p99 was 39 ms once and 79 to 80 ms beside other work, and ten ratios ranged from 0.5 to 1.9, against a limit of 2.
-
-## Details in release 0.3.0
-
-Each second, the clients send 40 batches of 6 events, 20 barriers, 200 reads and two deletions. Each event has its own `clip` row, which shows whether and at which version it was applied.
-A refused or timed-out scoring request counts as infinitely slow. A client that waits for an acknowledgement or for visibility adds a sample every 100 ms, which corrects coordinated omission.
-The times include Python's threads, and the report's longest time without a read shows whether the recorder itself stalled. From 3 s after a node slows down, the p99 of acknowledgements and visibility may be twice its value outside faults.

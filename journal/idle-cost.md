@@ -93,8 +93,7 @@ at a machine load of over 130. The later version also has other changes, such as
 | `8fd30dea` | 1.04 | 0.25 | 0.33 | 0.29 | 12,400 |
 | With these changes, which were not timed separately | 0.96 | 0.24 | 0.28 | 0.19 | 8,400 |
 
-- A client that appends only heartbeats probes the bookies once a second instead of four times, until it sees a symptom. **Reverted:** it delayed the
-  detection of a stalled storage node by up to 0.75 s, and all four changes together saved only 0.08 cores.
+- A client that appends only heartbeats probes the bookies once a second instead of four times, until it sees a symptom.
 - `PeriodicTask` runs at multiples of its interval, so the polls of all nodes share wake-ups.
 - ZooKeeper handles a request without its two worker pools.
 - The marks of under-replicated ledgers are read only while a storage node is missing.

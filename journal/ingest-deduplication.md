@@ -95,8 +95,3 @@ The other two need a narrow interleaving, which the scripted tests force by dela
 - The first version reported no unreachable peers, because a failed batch does not distinguish a broken link from a
   leader that is recovering, and moving a recovering partition only restarts its recovery. A separate probe call now
   makes the distinction.
-
-## Details in release 0.3.0
-
-No request outlives its fingerprint. An ingest node that was paused for over 30 s closes its public connections unread, a leader accepts a write for only 30 s from its receipt,
-and fingerprints stay for a minute beyond the retry horizon. These times shrink with a horizon below 10 minutes. TCP keepalive drops the connection of a client that is unreachable for half the horizon, kept within 10 s to 5 minutes.

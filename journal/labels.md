@@ -56,27 +56,6 @@ logistic regression. In this model it failed in three ways. Here 78% of the posi
 The rates are a cache in the owner's memory, because a row has no spare bits. What remains is inherent: the model follows the labels that have arrived. A mean delay of an hour
 gives 0.7176. On 60,000 synthetic events from an empty model, delays of 30 to 300 events cost 0.002 to 0.005, and on 200,000 they cost 0.001.
 
-### A second look
-
-The test of late labels had been lengthened from 60,000 to 180,000 events, because it missed its bound of 0.003 by 0.0005. Its likes have a rate of about 6%, just above the 3% up to
-which the scales also used late labels. The table has the loss of AUC on 60,000 events of six other seeds. The test has its first length again.
-
-| The scales use late labels | Likes: mean, worst | The common label: mean |
-|---|---|---|
-| Up to a rate of 3% | 0.0037, 0.0047 | 0.0021 |
-| **Up to 8%** | 0.0027, 0.0036 | 0.0021 |
-| At any rate, for the first 300 immediate labels | 0.0037, 0.0050 | 0.0197 |
-
-For bursts, I added a multiple of a late step's event count to its inverse rate, which bounds the overshoot. That made every case worse, because the rate then also limits the ordinary steps, and the late labels are learned too slowly.
-
-| KuaiRand with four features, batches of 500; 0.697 without a delay. AUC, and predicted over actual | A burst after each batch | After every 4th | After every 40th |
-|---|---|---|---|
-| Unchanged | 0.696, 1.00 | 0.688, 0.98 | 0.633, 0.77 |
-| The multiple 5 | 0.693, 0.98 | 0.685, 0.94 | 0.624, 0.59 |
-| The multiple 20 | 0.690, 0.97 | 0.680, 0.91 | 0.618, 0.49 |
-
-Not tried: withholding the expected late part of a hot row's negative gradient until its late labels arrive. That needs durable state for each such row.
-
 An action cannot be late, because it does not say which labels its earlier event had as 0.
 
 ### Measuring

@@ -72,82 +72,6 @@ The standard command ran on 2193a2d8 and 694cf1e3 alternately. Every audit passe
 
 Here acknowledgements were faster than before in every pair. The tails still miss their targets with almost no steal, and both builds had slow appends, so the disk's write volume is the next thing to reduce.
 
-## After the change to a single write
-
-The standard command ran on 5f1c16d4 and 38118779 alternately, in this order. The later build [writes each entry once](single-write.md), among other changes. Every audit passed. Latencies are in ms.
-
-| Build | Steal, s | Cores: ingest, trainers, replicas, storage | Freshness p50 / p99 | Acknowledgement p50 / p99 | Scoring p50 / p99 | Mean append |
-|---|--:|---|---|---|---|--:|
-| 5f1c16d4 | 193 | 1.8, 6.0, 5.8, 3.1 | 47 / 159 | 13 / 60 | 4.5 / 25 | 10 |
-| 38118779 | 306 | 1.8, 6.6, 5.7, 1.9 | 47 / 688 | 11 / 360 | 4.7 / 24 | 16 |
-| 5f1c16d4 | 75 | 1.7, 6.0, 5.5, 2.2 | 20 / 93 | 8.3 / 52 | 3.5 / 11 | 5.8 |
-| 38118779 | 4 | 1.5, 6.1, 4.9, 1.7 | 22 / 53 | 9.2 / 18 | 3.1 / 6.7 | 5.5 |
-| 5f1c16d4 | 6 | 1.5, 5.4, 4.9, 1.9 | 14 / 126 | 7.6 / 73 | 3.1 / 7.1 | 6.3 |
-| 38118779 | 3 | 1.5, 6.0, 5.0, 1.8 | 15 / 362 | 7.9 / 221 | 3.2 / 7.3 | 11 |
-
-**The later build had worse tails in two of the three pairs**, one of them with almost no steal. The median p99 rose from 126 to 362 for freshness, and from 60 to 221 for acknowledgements.
-So halving the write volume did not remove the slow appends, and their cause was [found later](disk-episodes.md). The later build also had the best run, and three pairs neither show nor exclude a regression.
-
-Trainers used more CPU in every pair: 6.0 and 6.1 cores against 5.4 in the runs with little steal. That was not profiled. Storage nodes used less in every pair, and scoring was equal at equal steal.
-
-## Release 0.3.0 beside its predecessors
-
-Four builds ran the standard command on one VM, in three rounds of different orders, after one untimed run. The release candidate is 54d47b1a. Every audit passed. Latencies are in ms.
-
-| Build | Steal, s | Cores: ingest, trainers, replicas | Freshness p50 / p99 | Acknowledgement p50 / p99 | Scoring p50 / p99 | Mean append |
-|---|--:|---|---|---|---|--:|
-| 54d47b1a | 109 | 1.7, 6.4, 5.3 | 21 / 96 | 7.7 / 19 | 3.5 / 9.5 | 3.8 |
-| 54d47b1a | 1 | 1.4, 5.7, 4.6 | 20 / 45 | 7.9 / 16 | 2.9 / 6.9 | 4.3 |
-| 54d47b1a | 202 | 1.5, 6.0, 4.8 | 17 / 214 | 6.5 / 45 | 3.1 / 28 | 3.3 |
-| 5f1c16d4 | 93 | 1.9, 5.6, 6.6 | 133 / 1,614 | 26 / 999 | 4.8 / 107 | 123 |
-| 5f1c16d4 | 4 | 1.5, 5.7, 5.0 | 20 / 66 | 7.4 / 37 | 3.1 / 7.0 | 4.7 |
-| 5f1c16d4 | 109 | 1.6, 5.8, 5.3 | 19 / 187 | 7.8 / 79 | 3.4 / 29 | 6.9 |
-| 2193a2d8 | 39 | 1.8, 12.1, 6.0 | 428 / 1,384 | 20 / 248 | 3.8 / 23 | 46 |
-| 2193a2d8 | 35 | 2.2, 10.5, 6.6 | 3,211 / 5,800 | 8.4 / 34 | 5.3 / 34 | 4.9 |
-| 2193a2d8 | 12 | 2.0, 11.9, 6.1 | 395 / 1,458 | 12 / 186 | 3.9 / 20 | 24 |
-| d03d3788 | 106 | 2.3, 5.4, 6.1 | 36 / 95 | 8.6 / 33 | 3.2 / 18 | 6.5 |
-| d03d3788 | 479 | 2.4, 5.3, 7.5 | 5,472 / 7,406 | 1,319 / 2,458 | 264 / failed (74,961 errors) | 37 |
-| d03d3788 | 29 | 2.1, 5.1, 5.3 | 24 / 64 | 5.0 / 26 | 2.2 / 10 | 4.7 |
-
-The candidate is far ahead of 2193a2d8. Against the other two, the steal varies too much to rank the tails. Its trainers take 1.13 times the cores of d03d3788 by the medians, and the three roles together 12.3 against 13.8.
-**Every run missed the targets of 8 cores and of a freshness p99 of 40.**
-
-One run of 8cc77df8 at 2M events/s and 60,000 requests/s, with 11 s of steal, accepted the events but **fell behind**: freshness was 9,110 / 11,403, acknowledgements 31 / 117 and scoring 9.2 / 102. Trainers took 9.4 cores and replicas 9.8.
-
-### Interfaces, snapshots and rollback
-
-Each figure is one run of 8cc77df8 on a VM that ran nothing else. The cells of `scripts/benchmarks/interfaces.py` are microseconds of wall time / the caller's CPU / the servers' CPU. Kafka was omitted.
-
-| Case | Default, 500,000 events, 195 s of steal | Production, 100,000 events, 84 s of steal |
-|---|--:|--:|
-| Event, HTTP | 2.7 / 0.8 / 9.1 | 8.9 / 1.7 / 40.1 |
-| Event, gRPC | 1.8 / 3.0 / 4.6 | 6.1 / 11.1 / 24.5 |
-| Event, Java | 5.1 / 7.5 / 4.9 | 7.1 / 16.4 / 15.5 |
-| Event, Python | 2.3 / 1.1 / 1.7 | 11.9 / 4.8 / 13.9 |
-| Event, `replay` of CSV | 12.9 / 35.2 / 7.8 | 66.9 / 203 / 27.1 |
-| Event, `replay` of Parquet | 11.8 / 33.4 / 7.8 | 79.6 / 294 / 27.6 |
-| Event, `replay` of JSON Lines | 11.0 / 30.6 / 5.8 | 81.9 / 227 / 25.8 |
-| `replay` of 500 events, in seconds | 4.1 / 7.9 / 1.3 | 3.8 / 7.6 / 1.2 |
-| Single event, HTTP | 3,810 / 540 / 5,000 | 5,175 / 640 / 5,920 |
-| Single event, Java | 4,065 / 1,340 / 4,640 | 5,139 / 2,900 / 5,700 |
-| Single event, Python | 5,023 / 2,240 / 4,660 | 6,730 / 3,220 / 6,240 |
-| 200 candidates, HTTP | 972 / 340 / 1,680 | 2,198 / 480 / 3,620 |
-| 200 candidates, gRPC | 1,025 / 1,560 / 1,220 | 1,359 / 1,120 / 1,040 |
-| 200 candidates, Java | 1,099 / 640 / 820 | 2,280 / 3,500 / 1,160 |
-| 200 candidates, Python | 2,640 / 2,260 / 940 | 4,477 / 4,140 / 1,360 |
-
-`scripts/benchmarks/snapshot.sh`, with 50M rows, 200,000 events/s and 491 s of steal, took 27.1 s for the snapshot and 28.4 s for its restore. That is 1.85M and 1.76M rows/s. The load's freshness p99 was 254.
-
-`scripts/benchmarks/rollback.sh` had 50M rows and 500,000 events/s:
-
-| Undone events | Heap | Result |
-|--:|---|---|
-| 150M | The default, 512 MB | **Refused**, because the state of five minutes earlier was no longer retained. A like VM had 80 GB free, so retention probably yielded to the disk's space. |
-| 30M | The default, in two runs | **`OutOfMemoryError`** after 16 and 18 s, once the shards were copied. The status was then critical in the run that read it. The heap's content was not examined. |
-| 30M | `TUVALU_JAVA_OPTS=-Xmx4g`, directly after the second failure | 15M rows were rewound in 36 s. The cluster was healthy, and all copies agreed. |
-
-The command now has a quarter of the machine's memory as its heap, instead of 512 MB. That default was not run at this size.
-
 ## Figures of release 0.2.0
 
 The manual had these for 0.2.0. Its figures for HTTP, `evaluate` and `replay` are now 5% to 16% lower, from one run on another VM; the versions did not alternate, so a regression is neither shown nor excluded.
@@ -198,18 +122,3 @@ The medians per core follow; [their entry](performance-per-core.md) has the rang
 | Catch-up under writes, rows/s, without the donor's limit | 8.1M | Valkey: 0.82M | 7M | The same |
 
 The first three rows were measured with 32 segments in each page of a replica. A page has one segment, which makes its lookups and updates 16% slower and saves 2 bytes per row, in `run.sh PeakTableBenchmark 30000000 12` on a loaded 32-core VM.
-
-## Other workloads
-
-Each row is one run, and latencies are p50 / p99. In the first two, the generator itself was 12 and 58 late at p99.
-
-```sh
-scripts/benchmarks/cases.sh '--replicas 3' '--rows 5000000 --seconds 8' 'OPTIONS'...
-```
-
-| Options | Freshness | Acknowledgement | Scoring |
-|---|---|---|---|
-| `--event-rate 500000 --score-rate 15000 --popularity uniform` | 16 / 37 | 8.8 / 22 | 5.3 / **18** |
-| `--event-rate 1000000 --score-rate 15000 --viral-rate 500000 --popularity shifting` | 13 / **42** | 8.0 / 19 | 3.6 / **64** |
-| `--event-rate 20000 --score-rate 30000 --batch-size 1 --candidates 10` | 3.8 / 14 | 5.4 / 10 | 3.0 / 6.2 |
-| `--event-rate 500000 --score-rate 1500 --candidates 2000` | 13 / 24 | 6.3 / 11 | 1.6 / 4.1 |

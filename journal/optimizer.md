@@ -162,46 +162,3 @@ the evidence and the learning rate, which avoids both. 600 trials, 150 per rank,
 The skipped category now falls the most of all 64 in 599 of 600 trials, instead of 508. The budget was 0.003 of synthetic AUC.
 The chosen row already costs 0.0027 after 35 s at 2M events/s on 2M rows, so the stronger settings were not taken. All hot at a
 delay of 10, no seed of 30 oscillates at 3 to 100 events a step (worst excess loss 0.013).
-
-## The final rule
-
-This is the rule of release 0.3.0. A worker reads embeddings with 8 bits per weight, sums the log loss gradients of a batch per row, and rounds an embedding's gradient
-stochastically to 4 bits per value. Both roundings apply to whole blocks of 16 values. The shard's owner sums the gradients of a step and updates
-each row once. A row's bias, a row's embedding and each dense layer take a damped Newton step:
-
-```
-update = -gradient / (1 / variance + evidence + damping * curvature)
-```
-
-| Term | Meaning |
-|---|---|
-| variance | The learning rate of a new row. |
-| evidence | The curvature of earlier events, which decays over the row's memory. The rate falls as a row matures, but never to zero. |
-| curvature | The second derivative of the step's summed loss. It keeps the update bounded at any event count. |
-| damping | 1 for a single event. It rises with the step's event count, and further when earlier updates of the row are in flight. It is lower for embeddings with large pair scales. |
-
-Each update is limited to 1 per weight and step, and a non-finite value is never committed.
-
-An amount has the same loss, with the label divided by `max_value`. Fractional labels vary less than binary ones, and count for more in that ratio.
-
-A row's memory starts at `memory_events`. Except for users, it then grows as a quarter of the row's event count, up to
-`max_memory_events`, so features with few IDs need no tuning. For biases, scales and output weights, the events of an objective with a rate below 0.1 count
-only in part, down to a fiftieth, so that the memory holds enough positives.
-
-A new model takes each objective's base rate from its label counts, until each label has occurred 100 times. From then on the mean prediction
-is within 20% of the rate. `BaseRateTest` checks that for rates from 0.5 to 0.001, at 1 to 20,000 events a step and delays up to 10 steps.
-
-`tuvalu evaluate` against sequential training, on the benchmark's traffic in one process. The figures are from releases before 0.3.0.
-
-| Predict-then-learn AUC | Default | Sequential fp32 | Arguments |
-|---|---|---|---|
-| 20,000 rows from an empty model, 1M events | 0.7740 | 0.7762 | `empty 20000 20000 50 50` |
-| 2M rows from an empty model at 2M events/s, 0-5 s | 0.7125 | 0.7217 | `empty 2000000 2000000 15 5` |
-| The same, 5-10 s | 0.7683 | 0.7705 | |
-| The same, 10-15 s | 0.7794 | 0.7822 | |
-| 20M preloaded rows at 2M events/s, 0-6 s | 0.6716 | 0.6721 | `preloaded 20000000 2000000 12 6` |
-| The same, 6-12 s | 0.7045 | 0.7049 | |
-
-```sh
-_JAVA_OPTIONS=-Xmx4g scripts/benchmarks/run.sh QualityBenchmark steps|sequential ARGUMENTS
-```

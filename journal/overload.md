@@ -61,17 +61,3 @@ callers of the largest requests, or 4,150 to 8,300 connections, for 10 s.
 The replica survived every flood, at 1,286 MB at most with a heap of 818 MiB. The p99 of the concurrent small scores was mostly
 between 10 and 500 ms, and up to 4.2 s beside floods of batches; the cluster and the generator shared four busy cores. Deletions,
 row operations, score batches and list features were not flooded.
-
-## The thresholds of release 0.3.0
-
-| Resource | Limit per node | Beyond it |
-|---|---|---|
-| Running requests, each with its decompressed and parsed body, its rows and its response, and at least 16 KiB | `frontend.max_in_flight_size`, 128 MiB; the last eighth is for requests up to 256 KiB | `OVERLOADED` |
-| Of those, calls that wait for a `min_token` | Three quarters and 4,096 calls; half for waits of over 250 ms | The wait ends, with `token_reflected: false` |
-| Partly received bodies | Another `frontend.max_in_flight_size` | Bodies that have stalled for 1 s get `OVERLOADED`, and then new ones |
-| Calls queued on one gRPC connection for over 1 s | What it delivers in 500 ms, from 16 to 128. A `ScoreBatch` counts three times. | `OVERLOADED` |
-| Scoring calls queued for one thread for over 1 s, or 100 ms within 5 s of a refusal | A wait of 20 ms, with 22 large to 128 small calls queued | The newest run first, and each gets `OVERLOADED` at that wait, until 1 s passes without a refusal |
-| Other requests queued for one I/O thread for over 1 s | 100 ms of work, and at least 128 connections | `OVERLOADED` |
-| Connections that have not presented the API token | 64 MiB: about 4,000 idle ones, or 1,000 with TLS | The oldest is closed |
-
-A wait ends within 2 s of its caller's disconnect, and the requests of one health or reflection call are limited to 16 KiB.

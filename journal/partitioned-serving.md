@@ -81,7 +81,3 @@ Sampling five replicas every 250 ms showed the busy intervals at the same even s
 withheld by the host, and mostly without a burst in any of the JVM's threads. Neither the nodes nor the generator have a
 timer with that period. My guess is periodic work of the tunnel or the hosts, but UDP round trips between six idle machines
 of that cluster did not show it (p99 6 to 11 ms).
-
-## Details in release 0.3.0
-
-A request's call to another member is shared with the other waiting requests. A member that cannot write to its disk, or cannot reach two trainers, gives its shards to the rest of its group, as far as they fit there.

@@ -2,7 +2,7 @@
 
 Runs before release 0.2.0. [Performance](../docs/performance.md) has the current figures.
 
-Each figure of Tuvalu's is from one run of [`tuvalu bench`](../docs/benchmark.md) whose audit passed. The machines are cloud VMs (AMD EPYC,
+Each figure of Tuvalu's is from one run of [`tuvalu bench`](../docs/performance.md#the-benchmark) whose audit passed. The machines are cloud VMs (AMD EPYC,
 4 GiB per core, Temurin 25) on shared hosts. Their traffic passes through a tunnel that runs on their own cores, and their
 speeds differ by up to a factor of two. Ingest nodes, trainers, full replicas, scorers and generators had `-Xms3g -Xmx3g -XX:+AlwaysPreTouch`, and
 storage nodes `storage.write_cache = 512MiB`. Release 0.1.0 ran with a `trainer.step_interval` of 20 ms and a `trainer.batch_interval` of 16 ms.
@@ -116,13 +116,3 @@ The target is at most twice the normal values, which the two bold seconds **miss
 had a scoring p99 of 23 ms (0.1.0: 58 ms).
 
 With 1M events/s and one trainer at a fifth of its CPU for 45 s, freshness rose to 1.9 s, and its p99 was about 160 ms after 5 s. Acknowledgement p99 was 31 ms, with no refusal.
-
-## Measuring the bare network
-
-`NetworkBenchmark` measures bare TCP round trips under a replica's packet rate at peak, and needs only the JDK. Compile it
-first, because it must start within two seconds on all of the otherwise idle machines:
-
-```sh
-javac -d /tmp/floor modules/microbenchmarks/src/main/java/dev/tuvalu/microbenchmarks/NetworkBenchmark.java
-java -cp /tmp/floor dev.tuvalu.microbenchmarks.NetworkBenchmark SECONDS OWN_HOST PEER_HOST...
-```

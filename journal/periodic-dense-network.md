@@ -27,17 +27,6 @@ whose rows cost far more than the network, has a network in every step. The defa
 On real processes, `tuvalu bench` passed its audit at 1,000 events/s with a network of 66 kB and `trainer.dense_rate = 128KiB`, while the dense shard's owner was killed and restarted, and one of
 five replicas was paused eight times.
 
-## Tokens that cover the network
-
-At first no token waited for the network. That weakened the last release's promise for barriers too, and `replay` could return before the network had its events.
-
-| Option | Outcome |
-|---|---|
-| `token_reflected` always covers the network, and only the wait ends early | Rejected: a next swipe would read false, and repeat its request until the period ends. |
-| A token that names every partition covers it | Rejected: a user's merged token soon names all four. |
-| A bit in the cluster tag | Rejected: an earlier client drops one of two tokens whose tags differ. |
-| **A mark in the entry of partition 255, which barriers have and `require_dense` adds** | Earlier clients keep it when they merge. With 256 partitions they would take it for an offset, so there the second option applies. |
-
 ## One update or many
 
 The first version applied the sum of the deferred gradients. I expected no loss, because a busier cluster sums as many events per step. But the damping grows with a step's events, so the

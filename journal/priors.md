@@ -101,17 +101,3 @@ The mean predictions over the training rates were 0.96, 0.98, 0.96, 0.99 and 1.1
 Thread CPU time per event through `Evaluator`, on a saturated machine, four warm runs each, old and new at the same time. T4 took 2.4 to 3.5 us
 before and 2.6 to 3.2 us after. With 14 features and 1,000 events a step, it took 5.2 to 6.6 us before and 5.2 to 8.0 us after. The medians differ by
 under 1%, and the noise would hide a change of 10%. The forward pass is unchanged.
-
-## The final priors
-
-With up to four features, a bias starts at 1, and a pair at 1 across sides and at 0.25 within a side. With `n` features, those values are multiplied
-by `(4 / n)^0.75` and `(4 / n)^1.15`, and the scales of the useful terms rise from there.
-
-| Synthetic events | AUC | With further features without signal, 30 in all |
-|---|---|---|
-| Biases and five favorite categories per user, 100,000 events | 0.619 | 0.616 |
-| A feed with an hour, tags and a history, 200,000 events | 0.719 | 0.714 |
-| The benchmark's preferences, 20,000 rows, 400,000 events | 0.756 | 0.751 |
-| The parity of three IDs, which dot products cannot express; the best is 0.88 | 0.879 | |
-
-`FeatureQualityTest` and `WideSchemaTest` check such cases.

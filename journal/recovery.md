@@ -80,25 +80,3 @@ machine whose load from other work was 90 to 550, so it is no measure of the rec
 
 The same script fills the disks, because ENOSPC cuts a write short. Every such trial left torn records too, and the same repair
 removed them at the restart in place.
-
-## The repairs in release 0.3.0
-
-The report reads the latest checkpoints and the entries and steps that they lack, and makes each writer take its log over again. [Retained history](recovery-with-retention.md) has its own rules.
-
-| Damage | Repair | Loss |
-|---|---|---|
-| An uncertain end of an event log | It ends after the last entry on any running node. | Entries that only the missing disks had |
-| Event log entries without an intact copy | Heartbeats take their offsets. | Their events, for the shards that had not applied them |
-| A fingerprint checkpoint | It is rebuilt from the ingest nodes' memory and the retained events. | Older fingerprints and source offsets that no ingest node has |
-| Steps or a checkpoint of a shard that a trainer has | That copy becomes the checkpoint. | None |
-| Steps of any other shard | It returns to the version before them, and trains the later events again. | The events that are no longer retained |
-| A checkpoint of any other shard | A retained checkpoint and its steps replace it. Without one, the surviving segments stay. | Without one, the other segments' rows. With the first segment, the record of deletions. For the dense shard, the network unless a retained step has one. |
-| Most coordinators' disks | The newest remaining data wins. | Possibly the last changes of the metadata |
-| Coordinators' data that is older than the storage nodes' | The storage nodes delete the ledgers that it lacks. | Everything since, except what trainers and ingest nodes have in memory |
-
-In the last two cases, the fingerprints count as lost unless a trainer or ingest node kept running. Only a surviving storage disk reveals restored coordinators, so the command assumes such a restore whenever all three disks of an entry are missing.
-
-A repaired shard's version rises to at least the microseconds since 2020, so that none is reused. That version and the coordinators' new epoch come from the clock of the command's machine.
-The replaced ledgers are deleted after `log.orphan_delay`, for which a storage drain may wait. They affect the verdict only on external bookies.
-
-A Kafka consumer reads a lost end again, and also the lost records that no shard has trained if an ingest node kept running. It skips lost records that precede a surviving batch of their source; otherwise the source is removed.

@@ -67,9 +67,3 @@ would also expire at every slow commit, with six calls from each replica. Two pe
 
 The owner still throttles when over a quarter of its replicas are far behind, which ten of 60 are not. [fan-out.md](fan-out.md) has the preload that failed with
 a threshold of one half. A replica that was away for longer than the windows hold still replays through the owner, without a rate limit.
-
-## Details in release 0.3.0
-
-The backup relays are four replicas of the second level that may follow the owner, so the tree survives the loss of its whole first level. With zones, each zone's tree has one first relay and two backup relays.
-The owner admits two further followers, and serves steps that have left memory from the log. Scorers and holders have separate trees, which can double an owner's followers.
-If no source has the next step, the owner has stalled, and no follower changes its stream.

@@ -60,21 +60,3 @@ receiver thread, so that server never joined. `GuardedQuorumPeer` therefore igno
 | Fail the scan | Every power loss can leave a torn end, and that file would never be compacted. |
 | Search for the next valid checksum | A client's payload can imitate a record. |
 | Search for the next position to which the index points, and verify all ledgers again | **Chosen.** |
-
-## The rules in release 0.3.0
-
-The 15 s are gone: after a crash, the cluster waits for an absent node without a timeout. Twice a second, each node increments a counter on its disk and then in ZooKeeper.
-A storage node serves every entry that it has, so its disk's state decides only whether it may tell recovery that an entry never existed.
-
-| A storage node's disk | Who recovers its open ledgers |
-|---|---|
-| Its own or a copy, after a clean stop | The same nodes as before the stop |
-| Its own, after a crash | All three, of which the third may be empty. Two suffice once this node has compared the ledger with both others, which it tries at each start. |
-| A copy made after a crash or while it ran, with the latest counter | The two others, or all three |
-| A lower counter, or no journal, ledgers or `disk-record` | The two others |
-| Empty | The two others. The node takes a new ID, and the old ID's copies are rebuilt at once. |
-
-A copy of a node that still runs moves its files to `unused-TIME/` and starts empty. After each start, and when compaction finds damage, a node verifies all its ledgers at 32 MiB/s.
-
-A coordinator with a doubtful disk catches up with a leader. Without one, it waits until all coordinators run, and the newest data wins. A coordinator with
-another cluster's disk exits once a majority of the others has reported. `node.create_cluster` has an effect only when all coordinators run and are empty, so it cannot replace a cluster that one of them remembers.

@@ -30,11 +30,6 @@ protect themselves with their versions, but a new field of a message does not.
 A storage node must not change the metadata of a cluster from before versions, so it waits until the placement has one. The controller writes a plan only with a reliable view,
 which it never has while only coordinators and storage nodes run. A coordinator therefore adds the version to an old placement as soon as it reads it.
 
-## Readiness on an empty disk
-
-A storage node on an empty disk takes a new ID, which no ledger names, so it had "all its copies" at once. Recording each node's predecessor would change the members' format, and making every
-node unready would alert for all of them. Instead, each process stays unready until one of its audits finds no needed ledger that names a replaced ID. Nothing in the repair reads `/readyz`.
-
 ## Result
 
 One run of the upgrade between two builds had 35 restarts, on 32 cores with a load average of about 130. The Java client made 1.2M event calls and 126,000 scoring calls, and none failed. The longest

@@ -85,10 +85,3 @@ placement version.
 | Catch-up | replica, `FetchSegments` | 0 | 0 | 19 (2.3) | 50 (2.6) |
 | Catch-up | trainer, `FetchSegments` | 0 | 0 | 134 (484.6) | 479 (1,950.3) |
 | Watermarks | trainer, `Push` | 587 (21.9) | 5,047 (237.4) | 602 (25.0) | 3,978 (185.9) |
-
-## Details in release 0.3.0
-
-Two of seven seeds have zones. The ten mechanisms of which each pair must take effect within 100 ms are split entries, eviction, expiry, restores, imports, deletions, sources, scorers, promotions of dormant rows, and lists.
-
-A replica's idle message rate does not grow with the cluster, but three costs do. A coordinator receives every node's heartbeats, and every node downloads each placement, whose size is linear in the node count.
-A worker pushes to every trainer, and an ingest node asks every leader for its heads. After a simultaneous restart, every replica reads every shard's head, and loads the dense network from its two trainers.

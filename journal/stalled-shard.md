@@ -10,8 +10,3 @@ A worker kept each batch until every shard had committed it, so one stalled shar
 
 A shard counts as stalled after 500 ms without a commit. That time first restarted whenever a reopened stream reported an old commit, which paused the
 healthy shards for up to 250 ms at the first stream timeout. `StalledShardTest` found it.
-
-## Details in release 0.3.0
-
-A pull goes to the owner, and after one tick to the standby too. It names the version that the owner last reported, so a copy that is replaying or behind refuses it.
-While a stalled shard catches up, the others run at half of its speed or more. A worker that starts during the stall waits for the shard.

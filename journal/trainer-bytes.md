@@ -22,7 +22,7 @@ The two kept options leave 178 bytes per event. Both work on blocks of 16 values
 
 ## Quality
 
-AUC / log loss from `tuvalu evaluate` and `QualityBenchmark steps`, with the arguments in [optimizer.md](optimizer.md#the-final-rule).
+AUC / log loss from `tuvalu evaluate` and `QualityBenchmark steps`, with the arguments in `docs/model.md`.
 
 | Variant | KuaiRand | 20,000 rows | 2M rows, 0-5 s | 10-15 s | 20M rows, 6-12 s |
 |---|---|---|---|---|---|

@@ -56,10 +56,3 @@ connection, and a coordinator has no SHA-256 intrinsic because it runs only C1. 
 | Both, and C2 in every node | 0 | The first storage node started later than without C2; stopped there |
 
 Each new client session still decrypts the stores, which ZooKeeper offers no way to avoid.
-
-## The stored defaults of release 0.3.0
-
-| Keys | Reason |
-|---|---|
-| `cluster.shards = 4`, `cluster.partitions = 2`, `trainer.batch_interval = 100ms`, `trainer.step_interval = 150ms` | Fewer appends, which cost CPU even while the cluster is idle |
-| `controller.failure_timeout = 3s`, `controller.replica_timeout = 6s`, `storage.election_timeout = 4s` | A node that waits for the CPU is not treated as failed |

@@ -65,8 +65,3 @@ without power would wait for the timeout of 5 s, so the third avoids the zone of
 
 Balancing owners over zones by exchanges with their standbys was not enough. With 3 shards on 9 trainers, one zone had no copy to promote,
 so copies are balanced over zones too.
-
-## Details in release 0.3.0
-
-Owners, copies, workers and partition leaders are balanced over the nodes first, and then over the zones. Each zone whose replicas hold a copy forms its own serving groups, as far as `serving.copies` allows, and any other zone joins one of them whole.
-If that does not give two groups, groups ignore zones. A worker pulls from the standby if that is in its zone and the owner is not.

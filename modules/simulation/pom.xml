@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.tuvalu</groupId>
     <artifactId>tuvalu-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.2.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tuvalu-simulation</artifactId>
@@ -30,12 +30,6 @@
     <dependency>
       <groupId>dev.tuvalu</groupId>
       <artifactId>tuvalu-snapshot</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.tuvalu</groupId>
-      <artifactId>tuvalu-follow</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.tuvalu</groupId>
     <artifactId>tuvalu-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.2.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tuvalu-storage</artifactId>
@@ -98,7 +98,7 @@
               <argLine>${runtime.flags} --add-opens=java.base/java.io=ALL-UNNAMED</argLine>
               <!-- ZooKeeper's security settings are global, so each class gets a JVM of its own. -->
               <reuseForks>false</reuseForks>
-              <forkCount>0.16C</forkCount>
+              <forkCount>0.25C</forkCount>
             </configuration>
             <executions>
               <execution>

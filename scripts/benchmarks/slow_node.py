@@ -16,7 +16,6 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable
 
 TUNSETIFF = 0x400454CA
 IFF_TUN_WITHOUT_HEADER = 0x1001
@@ -84,7 +83,7 @@ def degrade_network(pid: int, delay_seconds: float, loss_probability: float) -> 
 
 
 def main() -> None:
-    faults: dict[str, Callable[[int], None]] = {
+    faults = {
         "cpu": limit_cpu,
         "disk": delay_disk,
         "delay": lambda pid: degrade_network(pid, DELAY_SECONDS, 0),

@@ -1,4 +1,4 @@
-"""Prints the CPU time, wake-ups and file writes of a local cluster's threads, and its disk's traffic, over an interval.
+"""Prints the CPU time and the wake-ups of a local cluster's threads, and the traffic of its disk, over one interval.
 
 Usage: python3 scripts/benchmarks/thread_costs.py CLUSTER_DIRECTORY SECONDS [THREAD_COUNT]
 """
@@ -16,18 +16,17 @@ SECTOR_BYTES = 512
 WRITE_COUNT, WRITE_SECTORS, DISCARD_SECTORS, FLUSH_COUNT = 4, 6, 13, 15
 
 
-def read_threads(nodes: list[dict[str, str]]) -> dict[Path, tuple[str, str, int, int, int]]:
-    """Returns each thread's role, name without digits, CPU nanoseconds, wake-ups and bytes of dirtied pages."""
+def read_threads(nodes: list[dict[str, str]]) -> dict[Path, tuple[str, str, int, int]]:
+    """Returns each thread's role, name without digits, CPU nanoseconds and number of times that it was scheduled."""
     threads = {}
     for node in nodes:
         for task in Path(f"/proc/{node['pid']}/task").iterdir():
             try:
                 cpu_nanos, _, run_count = map(int, (task / "schedstat").read_text().split())
                 name = re.sub(r"[-#\d]+", "", (task / "comm").read_text().strip())
-                write_bytes = int(dict(line.split() for line in (task / "io").read_text().splitlines())["write_bytes:"])
             except OSError:
                 continue
-            threads[task] = (node["role"].lower(), name, cpu_nanos, run_count, write_bytes)
+            threads[task] = (node["role"].lower(), name, cpu_nanos, run_count)
     return threads
 
 
@@ -48,10 +47,8 @@ def main() -> None:
 
     cpu_nanos: Counter[str] = Counter()
     run_counts: Counter[str] = Counter()
-    written_bytes: Counter[str] = Counter()
-    for task, (role, name, nanos, run_count, write_bytes) in threads_after.items():
-        _, _, previous_nanos, previous_run_count, previous_bytes = threads_before.get(task, (role, name, 0, 0, 0))
-        written_bytes[f"{role}/{name}"] += write_bytes - previous_bytes
+    for task, (role, name, nanos, run_count) in threads_after.items():
+        _, _, previous_nanos, previous_run_count = threads_before.get(task, (role, name, 0, 0))
         for key in ("total", role, f"{role}/{name}"):
             cpu_nanos[key] += nanos - previous_nanos
             run_counts[key] += run_count - previous_run_count
@@ -63,7 +60,6 @@ def main() -> None:
     for key in [key for key in keys if "/" in key][:thread_count]:
         print(format_costs(key))
     print("cores (wake-ups/s):", ", ".join(format_costs(key) for key in keys if "/" not in key))
-    print("MB/s:", ", ".join(f"{key} {size / seconds / 1e6:.2f}" for key, size in written_bytes.most_common(6) if size))
     rates = [(after - before) / seconds for before, after in zip(disk_before, disk_after, strict=True)]
     print(
         f"disk per second: {rates[WRITE_SECTORS] * SECTOR_BYTES / 1e6:.1f} MB in {rates[WRITE_COUNT]:.0f} writes,"

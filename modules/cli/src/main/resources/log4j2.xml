@@ -36,6 +36,8 @@
         <Filters>
           <!-- A new storage node's journal has no mark yet. -->
           <StringMatchFilter text="this is okay if it is the first time" onMatch="DENY" onMismatch="NEUTRAL"/>
+          <!-- A hint to the page cache, which BookKeeper then stops giving. -->
+          <StringMatchFilter text="Failed to perform posix_fadvise" onMatch="DENY" onMismatch="NEUTRAL"/>
           <!-- Every takeover and storage probe fences a ledger. -->
           <RegexFilter regex="Ledger fenced" onMatch="DENY" onMismatch="NEUTRAL"/>
           <!-- An entry that exceeds the read cache is still read. -->

@@ -61,7 +61,7 @@ class ArchitectureTest {
                 .layer("simulation")
                 .definedBy(listPackages("simulation"))
                 .layer("tools")
-                .definedBy(listPackages("dataset", "replay", "follow", "loadgen"))
+                .definedBy(listPackages("dataset", "replay", "loadgen"))
                 .layer("snapshot")
                 .definedBy(listPackages("snapshot"))
                 .layer("kafka")

@@ -3,12 +3,7 @@ package dev.tuvalu.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.MapDifference;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
 import com.google.common.collect.Sets;
-import com.google.common.collect.TreeMultiset;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
@@ -33,7 +28,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,8 +37,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
- * Kafka records, direct batches and deletions, with a record of their acknowledgements. An event's IDs follow from its position, and no two
- * events have both the same clip and the same category, so a snapshot's event counts tell which events it reflects.
+ * Kafka records, direct batches and deletions, with a record of their acknowledgements. Every event has a clip and a user of its own, so
+ * a snapshot's rows tell which events each shard reflects.
  */
 final class CutTraffic implements AutoCloseable {
     static final String TOPIC = "events";
@@ -53,24 +47,10 @@ final class CutTraffic implements AutoCloseable {
     private static final int BATCH_SIZE = 20;
     private static final int AUTHOR_COUNT = 50;
 
-    private static final int MAX_BATCH_COUNT = 4000;
+    /** However slowly the test runs, it creates at most 480,000 rows, so that its cluster evicts none. */
+    private static final int MAX_ACTION_COUNT = 4000;
 
-    /** Later records repeat the IDs of earlier ones, whose rows are on disk by then. */
-    private static final int RECORD_ID_COUNT = 10_000;
-
-    /** Consecutive records share a category, so a lost record and a duplicate with the same clip do not cancel. */
-    private static final int RECORDS_PER_CATEGORY = 100;
-
-    /** What a partition gets within the test's timeout. */
-    private static final int MAX_RECORD_COUNT = 900_000;
-
-    /** However slowly the test runs, it creates no more rows, so that its cluster evicts none. */
-    static final int MAX_ROW_COUNT = 2 * (MAX_BATCH_COUNT * BATCH_SIZE + KAFKA_PARTITION_COUNT * RECORD_ID_COUNT)
-            + KAFKA_PARTITION_COUNT * MAX_RECORD_COUNT / RECORDS_PER_CATEGORY
-            + AUTHOR_COUNT
-            + 1;
-
-    /** A record's IDs have its partition plus one above this bit. A direct event's user and clip are its index, and its category is 0. */
+    /** A record's ID is {@code (partition + 1) << 32 | offset}, and that of a direct event is its index. */
     private static final int PARTITION_SHIFT = 32;
 
     /** What was acknowledged at one moment. The first user of each of the first {@code deletionCount} batches is deleted. */
@@ -88,8 +68,8 @@ final class CutTraffic implements AutoCloseable {
     CutTraffic(TestCluster cluster, KafkaBroker broker) throws IOException {
         client = cluster.connectClient();
         producer = broker.createProducer(Map.of());
-        repeatAction(Duration.ofMillis(20), this::sendBatch);
-        repeatAction(Duration.ofMillis(20), this::sendRecords);
+        repeatAction(Duration.ofMillis(40), this::sendBatch);
+        repeatAction(Duration.ofMillis(40), this::sendRecords);
         repeatAction(Duration.ofMillis(100), this::deleteUser);
     }
 
@@ -97,13 +77,12 @@ final class CutTraffic implements AutoCloseable {
         return new Progress(batchCount.get(), deletionCount.get());
     }
 
-    /** {@code encodeId} is {@link #encodeRecordId} or {@link #encodeCategory}. */
-    Multiset<Long> countRecordIds(BiFunction<Integer, Long, Long> encodeId) {
+    List<Long> listRecordIds() {
         return IntStream.range(0, KAFKA_PARTITION_COUNT)
                 .boxed()
                 .flatMap(partition ->
-                        LongStream.range(0, recordCount.get()).mapToObj(offset -> encodeId.apply(partition, offset)))
-                .collect(Collectors.toCollection(TreeMultiset::create));
+                        LongStream.range(0, recordCount.get()).mapToObj(offset -> encodeRecordId(partition, offset)))
+                .toList();
     }
 
     /** Asserts that every shard of {@code snapshot} reflects the same events, which include those of {@code before}. */
@@ -127,32 +106,29 @@ final class CutTraffic implements AutoCloseable {
                 .map(id -> id / BATCH_SIZE)
                 .distinct()
                 .count();
-        var directClips = new TreeSet<Long>();
+        var expectedClips = new TreeSet<Long>();
         // Consecutive batches go to different partitions, so the cut may have a batch without its predecessor.
         clips.keySet().stream()
                 .filter(id -> id >> PARTITION_SHIFT == 0)
                 .map(id -> id / BATCH_SIZE)
                 .distinct()
-                .forEach(batch -> directClips.addAll(listBatchIds(batch)));
-        LongStream.range(0, before.batchCount()).forEach(batch -> directClips.addAll(listBatchIds(batch)));
-        Multiset<Long> expectedClips = TreeMultiset.create(directClips);
-        Multiset<Long> expectedCategories = TreeMultiset.create();
-        expectedCategories.add(0L, directClips.size());
+                .forEach(batch -> expectedClips.addAll(listBatchIds(batch)));
+        LongStream.range(0, before.batchCount()).forEach(batch -> expectedClips.addAll(listBatchIds(batch)));
         for (Source source : snapshot.getSources().orElseThrow().before().getSourcesList()) {
             int partition = Integer.parseInt(
                     Splitter.on('/').splitToList(source.getName()).get(2));
-            for (long offset = 0; offset < source.getOffset(); offset++) {
-                expectedClips.add(encodeRecordId(partition, offset));
-                expectedCategories.add(encodeCategory(partition, offset));
-            }
+            LongStream.range(0, source.getOffset())
+                    .forEach(offset -> expectedClips.add(encodeRecordId(partition, offset)));
         }
-        assertEventCounts("clips", clips, expectedClips);
-        assertEventCounts("categories", counts.get(3), expectedCategories);
+        assertThat(Sets.symmetricDifference(clips.keySet(), expectedClips))
+                .as("clips")
+                .isEmpty();
+        assertThat(Set.copyOf(clips.values())).containsExactly(1L);
         assertThat(counts.get(2))
                 .as("authors")
-                .isEqualTo(expectedClips.stream()
+                .isEqualTo(clips.keySet().stream()
                         .collect(Collectors.groupingBy(id -> id % AUTHOR_COUNT, Collectors.counting())));
-        assertThat(snapshot.getDenseModel().getEventCount()).isEqualTo(expectedClips.size());
+        assertThat(snapshot.getDenseModel().getEventCount()).isEqualTo(clips.size());
 
         // Each deletion follows the previous one and its own batch, so those of a cut are a prefix.
         Set<Long> deletedUsers =
@@ -162,13 +138,6 @@ final class CutTraffic implements AutoCloseable {
                 .containsExactlyInAnyOrderElementsOf(LongStream.range(0, deletedUsers.size())
                         .mapToObj(batch -> batch * BATCH_SIZE)
                         .toList());
-        assertEventCounts("users", counts.get(0), Multisets.filter(expectedClips, id -> !deletedUsers.contains(id)));
-    }
-
-    private static void assertEventCounts(String name, Map<Long, Long> counts, Multiset<Long> expected) {
-        assertThat(Maps.difference(counts, Maps.asMap(expected.elementSet(), id -> (long) expected.count(id))))
-                .as(name)
-                .matches(MapDifference::areEqual);
     }
 
     /** Throws the failure of any sender. */
@@ -188,7 +157,7 @@ final class CutTraffic implements AutoCloseable {
 
     private void repeatAction(Duration pause, Runnable action) {
         senders.add(threads.submit(() -> {
-            while (!isStopped) {
+            for (int count = 0; count < MAX_ACTION_COUNT && !isStopped; count++) {
                 action.run();
                 Uninterruptibles.sleepUninterruptibly(pause);
             }
@@ -196,9 +165,6 @@ final class CutTraffic implements AutoCloseable {
     }
 
     private void sendBatch() {
-        if (batchCount.get() == MAX_BATCH_COUNT) {
-            return;
-        }
         var batch = new EventBatchBuilder(List.of("user", "clip", "author", "category"));
         listBatchIds(batchCount.get()).forEach(id -> batch.addEvent("like", id, id, id % AUTHOR_COUNT, 0));
         SendEventsRequest request = batch.build("batch-" + batchCount.get());
@@ -215,8 +181,8 @@ final class CutTraffic implements AutoCloseable {
                         TOPIC,
                         partition,
                         null,
-                        "{\"user\": %d, \"clip\": %d, \"author\": %d, \"category\": %d, \"action\": \"like\"}"
-                                .formatted(id, id, id % AUTHOR_COUNT, encodeCategory(partition, offset))));
+                        "{\"user\": %d, \"clip\": %d, \"author\": %d, \"category\": 0, \"action\": \"like\"}"
+                                .formatted(id, id, id % AUTHOR_COUNT)));
             }
         }
     }
@@ -244,12 +210,7 @@ final class CutTraffic implements AutoCloseable {
                 .toList();
     }
 
-    static long encodeCategory(int partition, long offset) {
-        return (partition + 1L) << PARTITION_SHIFT | offset / RECORDS_PER_CATEGORY;
-    }
-
-    /** Returns a record's user and clip. */
-    static long encodeRecordId(int partition, long offset) {
-        return (partition + 1L) << PARTITION_SHIFT | offset % RECORD_ID_COUNT;
+    private static long encodeRecordId(int partition, long offset) {
+        return (partition + 1L) << PARTITION_SHIFT | offset;
     }
 }

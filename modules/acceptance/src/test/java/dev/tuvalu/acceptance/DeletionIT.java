@@ -55,7 +55,7 @@ class DeletionIT {
                 cluster.shards = 2
                 checkpoint.interval = 2s
                 ingest.checkpoint_interval = 1s
-                log { ledger_max_age = 1s, orphan_delay = 6s, retention = 2s }
+                log { ledger_max_age = 1s, orphan_delay = 6s }
                 node.max_warm_up = 0s
                 """);
         cluster = TestCluster.startCluster(directory, "--replicas", 1, "--config", config);

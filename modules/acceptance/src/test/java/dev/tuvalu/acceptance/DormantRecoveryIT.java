@@ -3,6 +3,7 @@ package dev.tuvalu.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.controller.Controller;
 import dev.tuvalu.core.cluster.ClusterView;
@@ -115,9 +116,16 @@ class DormantRecoveryIT extends RecoveryFixture {
     }
 
     private void deleteAttachment() throws IOException {
-        CheckpointLedger ledger = CheckpointMetadata.parseFrom(readMetadata("/checkpoints/shard-0"))
-                .getLedgers(0);
-        assertThat(ledger.getAttachmentKey()).isNotZero();
-        deleteLedgers(List.of(ledger.getLedgerId()));
+        try (StorageClient client =
+                StorageClient.connect(cluster.getLocalCluster().loadConfig())) {
+            ByteString value = client.getStorage()
+                    .metadata()
+                    .readLinearizable("/checkpoints/shard-0")
+                    .join()
+                    .value();
+            CheckpointLedger ledger = CheckpointMetadata.parseFrom(value).getLedgers(0);
+            assertThat(ledger.getAttachmentKey()).isNotZero();
+            client.getStorage().ledgers().delete(ledger.getLedgerId()).join();
+        }
     }
 }

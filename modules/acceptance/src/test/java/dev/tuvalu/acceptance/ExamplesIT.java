@@ -18,8 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The documented ways to call a cluster without the Java client. */
 @Timeout(600)
@@ -63,21 +61,21 @@ class ExamplesIT {
                 .isLessThan(response.at("/scores/1").asDouble());
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void thePythonExampleOfTheReadmeRanksASkippedCategoryLast(boolean installsFromGit, @TempDir Path workspace)
-            throws IOException {
-        String python =
-                installsFromGit ? PythonPackage.installFromGit(workspace) : PythonPackage.installWheel(workspace);
-        Files.writeString(
-                workspace.resolve("example.py"),
-                PythonPackage.readExample("README.md").replace("/tmp/feed", directory.toString())
-                        + "print(ranking.token_reflected)");
+    @Test
+    void thePythonExampleLowersTheScoreOfTheSkippedClip() throws IOException {
+        assumeInstalled("python3 -c 'import grpc_tools'");
 
-        CommandResult result = runScript("cd %s; %s example.py".formatted(workspace, python));
+        CommandResult result = runScript("""
+                examples/python/generate-stubs
+                python3 examples/python/send_and_score.py --ingest %s --replica %s --api-token-file %s/api-token
+                """.formatted(getAddress("ingest-0"), getAddress("replica-0"), directory));
 
         result.assertSuccess();
-        assertThat(result.output().lines()).containsExactly("[1 0]", "True");
+        List<Double> scores = listMatches("cooking ([\\d.]+)", result.output()).stream()
+                .map(Double::valueOf)
+                .toList();
+        assertThat(scores.getLast()).isLessThan(scores.getFirst());
+        assertThat(result.output()).contains("token reflected: True");
     }
 
     @Test

@@ -1,20 +1,15 @@
 package dev.tuvalu.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.apache.commons.io.function.Uncheck;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -81,8 +76,6 @@ class KafkaRunbookIT {
         consumeRecords("--skip-to=0=4001,1=4003", "--stop-at=end");
         assertTrainedEvents(REPLAYED_COUNT + 1, 1);
 
-        rewindUnderRunningConsumer(REPLAYED_COUNT + 1);
-
         convertToFormatVersion1(snapshot);
         cluster.runCommand("restore", snapshot).assertSuccess();
         try (var consumers = new ConsumerProcesses(cluster, broker, directory)) {
@@ -92,35 +85,6 @@ class KafkaRunbookIT {
                     .awaitExit(consumers.startConsumer(TOPIC, "unknown", "--skip-to=end", "--stop-at=end"))
                     .assertSuccess();
         }
-    }
-
-    /** Records arrive from before the restore's beginning until after its finish. */
-    private void rewindUnderRunningConsumer(long trainedCount) throws Exception {
-        Path snapshot = directory.resolve("later-snapshot");
-        cluster.runCommand("snapshot", snapshot).assertSuccess();
-        long initialOffsetSum = broker.sumCommittedOffsets("feed");
-        long producedCount = 0;
-        try (var consumers = new ConsumerProcesses(cluster, broker, directory);
-                var producer = broker.createProducer(Map.of())) {
-            Process consumer = consumers.startConsumer(TOPIC, "feed");
-            CompletableFuture<CommandResult> restore = CompletableFuture.supplyAsync(
-                    () -> {
-                        await().atMost(Duration.ofMinutes(2))
-                                .until(() -> broker.sumCommittedOffsets("feed") > initialOffsetSum);
-                        return Uncheck.get(() -> cluster.runCommand("restore", snapshot, "--rewind-sources"));
-                    },
-                    Thread.ofVirtual()::start);
-            for (; !restore.isDone(); producedCount++) {
-                var _ = producer.send(
-                        new ProducerRecord<>(TOPIC, (int) (producedCount % 2), null, ConsumeIT.formatEvent(5)));
-                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
-            }
-            restore.join().assertSuccess();
-            long expectedOffsetSum = initialOffsetSum + producedCount;
-            await().atMost(Duration.ofMinutes(2)).until(() -> broker.sumCommittedOffsets("feed") == expectedOffsetSum);
-            consumers.stopConsumer(consumer).assertSuccess();
-        }
-        assertTrainedEvents(trainedCount + producedCount, 1);
     }
 
     private static void convertToFormatVersion1(Path snapshot) throws IOException {

@@ -79,13 +79,8 @@ class LifecycleIT {
 
     @Test
     @Order(1)
-    void unpacksNativeLibrariesInTheClusterDirectory() throws IOException {
-        for (LocalNode node : listNodes()) {
-            Path temporaryDirectory = directory.resolve("tmp/" + node.name()).toRealPath();
-            assertThat(listUnpackedLibraries(node)).allMatch(library -> library.startsWith(temporaryDirectory));
-        }
-        assertThat(listUnpackedLibraries(cluster.getNode("storage-0")))
-                .anyMatch(library -> library.getFileName().toString().startsWith("librocksdbjni"));
+    void unpacksNativeLibrariesInTheClusterDirectory() {
+        assertThat(directory.resolve("tmp/storage-0")).isDirectoryRecursivelyContaining("glob:**.so");
     }
 
     @Test
@@ -182,17 +177,6 @@ class LifecycleIT {
 
     private static String readCommandLine(LocalNode node) throws IOException {
         return Files.readString(Path.of("/proc/%d/cmdline".formatted(node.pid())));
-    }
-
-    /** Returns the mapped libraries that are newer than the cluster, or that their loader has already unlinked. */
-    private static List<Path> listUnpackedLibraries(LocalNode node) throws IOException {
-        long creationMillis = directory.resolve("cluster-secret").toFile().lastModified();
-        return Files.readAllLines(Path.of("/proc/%d/maps".formatted(node.pid()))).stream()
-                .filter(line -> line.contains(".so"))
-                .map(line -> Path.of(line.substring(line.indexOf('/'))))
-                .filter(library -> !Files.exists(library) || library.toFile().lastModified() >= creationMillis)
-                .distinct()
-                .toList();
     }
 
     private static String getPermissions(Path path) throws IOException {

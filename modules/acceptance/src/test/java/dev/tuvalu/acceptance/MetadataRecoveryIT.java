@@ -22,7 +22,6 @@ import dev.tuvalu.transport.ThreadEventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -247,49 +246,6 @@ class MetadataRecoveryIT extends RecoveryFixture {
 
         assertThat(readEventCounts()).isEqualTo(expectedCounts);
         assertThat(outcome).contains("fingerprints are lost");
-    }
-
-    /** No event log can repeat a rollback. Shard 4 is the dense one. */
-    @Test
-    @Order(8)
-    void lostRollbackIsReportedForTheDenseShardAndForASparseShard() throws IOException {
-        removeLostFingerprintsMarker("no-retries-after-last-second");
-        // The inspection makes each owner start a ledger, so the steps of the previous test's restore survive.
-        cluster.runCommand("recover").assertSuccess();
-        sendBatch();
-        List<Long> expectedCounts = readEventCounts();
-        Map<String, Integer> lastLedgerIndexes = new HashMap<>();
-        for (String path : List.of("/logs/deltas-0", "/logs/deltas-4")) {
-            lastLedgerIndexes.put(path, listLedgerIds(path).size() - 1);
-        }
-        Instant to = Instant.now();
-        sendBatch();
-        cluster.runCommand("rollback", "--to", to).assertSuccess();
-        assertThat(readEventCounts()).isEqualTo(expectedCounts);
-        killWriters();
-        for (var entry : lastLedgerIndexes.entrySet()) {
-            List<Long> ledgerIds = listLedgerIds(entry.getKey());
-            deleteLedgers(ledgerIds.subList(entry.getValue(), ledgerIds.size()));
-        }
-
-        assertThat(acceptLoss())
-                .containsPattern("Shard 0: .*LOST: any parameters that a rollback")
-                .containsPattern("Shard 4: .*LOST: any parameters that a rollback")
-                .contains("CONSEQUENCE: A shard that has lost a rollback")
-                .doesNotContain("Shard 1");
-
-        startAllNodes();
-        RowsResponse rows = readRows("trainer-0");
-        for (int index = 0; index < USER_IDS.size(); index++) {
-            assertThat(rows.getEventCounts(index))
-                    .isEqualTo(expectedCounts.get(index) + (rows.getShards(index) == 0 ? 1 : 0));
-        }
-        cluster.runCommand("snapshot", directory.resolveSibling("lost-rollback"))
-                .assertFailure("restore_incomplete");
-        cluster.runCommand("rollback", "--allow-incomplete", "--to", Instant.now())
-                .assertSuccess();
-        cluster.runCommand("snapshot", directory.resolveSibling("accepted-rollback"))
-                .assertSuccess();
     }
 
     private void removeLostFingerprintsMarker(String batchId) {

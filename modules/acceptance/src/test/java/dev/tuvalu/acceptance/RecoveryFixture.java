@@ -3,7 +3,6 @@ package dev.tuvalu.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -16,9 +15,7 @@ import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.LocalNode;
 import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.TuvaluClient;
-import dev.tuvalu.log.proto.CheckpointLedger;
 import dev.tuvalu.log.proto.CheckpointMetadata;
-import dev.tuvalu.log.proto.LogLedger;
 import dev.tuvalu.log.proto.LogMetadata;
 import dev.tuvalu.storage.StorageClient;
 import java.io.IOException;
@@ -199,28 +196,17 @@ abstract class RecoveryFixture {
 
     /** Deletes all copies of the last ledger that a log or a checkpoint lists. */
     void deleteLastLedger(String path) throws IOException {
-        deleteLedgers(List.of(listLedgerIds(path).getLast()));
-    }
-
-    void deleteLedgers(List<Long> ledgerIds) throws IOException {
         try (StorageClient client =
                 StorageClient.connect(cluster.getLocalCluster().loadConfig())) {
-            ledgerIds.forEach(id -> client.getStorage().ledgers().delete(id).join());
-        }
-    }
-
-    /** Returns the ledgers of a log, or of a committed checkpoint. */
-    List<Long> listLedgerIds(String path) throws IOException {
-        ByteString value = readMetadata(path);
-        return path.startsWith("/logs/")
-                ? Lists.transform(LogMetadata.parseFrom(value).getLedgersList(), LogLedger::getLedgerId)
-                : Lists.transform(CheckpointMetadata.parseFrom(value).getLedgersList(), CheckpointLedger::getLedgerId);
-    }
-
-    ByteString readMetadata(String path) throws IOException {
-        try (StorageClient client =
-                StorageClient.connect(cluster.getLocalCluster().loadConfig())) {
-            return client.getStorage().metadata().readLinearizable(path).join().value();
+            ByteString value =
+                    client.getStorage().metadata().readLinearizable(path).join().value();
+            long ledgerId = path.startsWith("/logs/")
+                    ? LogMetadata.parseFrom(value).getLedgersList().getLast().getLedgerId()
+                    : CheckpointMetadata.parseFrom(value)
+                            .getLedgersList()
+                            .getLast()
+                            .getLedgerId();
+            client.getStorage().ledgers().delete(ledgerId).join();
         }
     }
 

@@ -28,7 +28,6 @@ class ReplayRecoveryIT extends RecoveryFixture {
                 /* checkpointInterval= */ "1000d",
                 "--replicas=1",
                 "--set=log.ledger_max_age=1s",
-                "--set=log.retention=0s",
                 "--set=node.max_warm_up=0s");
     }
 

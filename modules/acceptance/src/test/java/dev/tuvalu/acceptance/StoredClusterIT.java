@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(600)
 class StoredClusterIT {
     private static final JsonMapper JSON = new JsonMapper();
+    private static final List<String> FEATURES = List.of("user", "clip", "author", "category");
 
     private record Row(
             String id,
@@ -70,16 +71,6 @@ class StoredClusterIT {
             cluster.runCommand("restore", directory.resolve("snapshot")).assertSuccess();
             assertStoredRows(cluster);
             assertStoredScores(cluster);
-
-            Path schema = Files.writeString(
-                    directory.resolve("schema.conf"), """
-                    include "applied-schema.conf"
-                    model { features = [%s, hour], objectives = [finish, like] }
-                    features.hour { optional = true, side = request }
-                    """.formatted(String.join(", ", listFeatures())));
-            cluster.runCommand("schema", "--apply", schema).assertSuccess();
-            assertStoredRows(cluster);
-            assertStoredScores(cluster);
         }
     }
 
@@ -88,15 +79,8 @@ class StoredClusterIT {
                 .assertSuccess();
     }
 
-    /** From release 0.3.0, a stored cluster has had a schema change, which added a numeric feature. */
-    private List<String> listFeatures() {
-        return Files.exists(directory.resolve("applied-schema.conf"))
-                ? List.of("user", "clip", "author", "category", "duration")
-                : List.of("user", "clip", "author", "category");
-    }
-
     private void assertStoredRows(TestCluster cluster) throws Exception {
-        for (String feature : listFeatures()) {
+        for (String feature : FEATURES) {
             assertThat(parseRows(postJson(cluster, "trainer-0", "rows", readJson(feature + "-request"))))
                     .isEqualTo(parseRows(readJson(feature + "-response")));
         }

@@ -27,8 +27,7 @@ class TlsIT {
 
     @Test
     void anEventReachesAReplicaWithTlsOnEveryConnection() throws Exception {
-        try (var cluster = TestCluster.startCluster(
-                        directory.resolve("cluster"), "--config", createTlsConfig(directory, "cluster.shards = 2\n"));
+        try (var cluster = TestCluster.startCluster(directory.resolve("cluster"), "--config", createTlsConfig());
                 TuvaluClient client = cluster.connectClient()) {
             var batch = new EventBatchBuilder(List.of("user", "clip", "author", "category"));
             String token = client.sendEvents(batch.addEvent("like", 1, 2, 3, 4).build("first"))
@@ -66,10 +65,10 @@ class TlsIT {
         }
     }
 
-    /** The clients' authority is node.pem in {@code directory}. */
-    static Path createTlsConfig(Path directory, String otherSettings) throws IOException {
+    private Path createTlsConfig() throws IOException {
         TestCertificate.createCertificate(directory, "node").addTrustedEntry(directory.resolve("trust.p12"));
-        return Files.writeString(directory.resolve("tls.conf"), otherSettings + """
+        return Files.writeString(directory.resolve("tls.conf"), """
+                cluster.shards = 2
                 security.tls {
                   enabled = true
                   key_store = "%1$s/node.p12"

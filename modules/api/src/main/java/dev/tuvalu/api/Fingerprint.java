@@ -46,8 +46,6 @@ import java.util.List;
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer is allocated at its exact size.
 public record Fingerprint(long high, long low) {
-    public static final int SIZE_BYTES = 2 * Long.BYTES;
-
     private static final byte BATCH_ID_TAG = 1;
     private static final byte COLUMN_TAG = 2;
     private static final byte ACTION_NAME_TAG = 3;

@@ -11,7 +11,6 @@ public final class Limits {
     public static final int MAX_SOURCE_NAME_LENGTH = 512;
     public static final int MAX_SOURCE_STATE_BYTES = 1 << 20;
     public static final int MAX_UPDATED_SOURCES = 1000;
-    public static final int MAX_ADDED_FINGERPRINTS = 32_768;
 
     /** One action is one byte of a batch. */
     public static final int MAX_ACTION_NAMES = 256;

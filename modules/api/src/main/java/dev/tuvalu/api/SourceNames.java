@@ -17,15 +17,6 @@ public final class SourceNames {
     /** The pseudo-source whose removal ends the refusal of batches after a loss of fingerprints. */
     public static final String LOST_FINGERPRINTS_MARKER = "#fingerprints-lost";
 
-    /** While a partition has this pseudo-source, it refuses events and deletions, with the source's state as the error message. */
-    public static final String PROMOTED_MARKER = "#promoted";
-
-    /** The same, except for those of {@code tuvalu follow}. */
-    public static final String PROMOTING_MARKER = "#promoting";
-
-    /** The start of the name of every source of {@code tuvalu follow}. */
-    public static final String FOLLOWER_PREFIX = "follow/";
-
     private static final String LOST_OFFSETS_PREFIX = "#offsets-lost-before/";
 
     private static final Pattern PLACEHOLDER = Pattern.compile("#[0-9a-f]{32}");
@@ -58,15 +49,9 @@ public final class SourceNames {
         return name.startsWith(LOST_OFFSETS_PREFIX);
     }
 
-    /** Every partition stores these markers, and no snapshot, restore or repair changes them. */
-    public static boolean isPromotionMarker(String name) {
-        return name.equals(PROMOTED_MARKER) || name.equals(PROMOTING_MARKER);
-    }
-
-    /** Returns whether the pseudo-source records a repair, a restore or a promotion. */
+    /** Returns whether the pseudo-source records a repair or a restore. */
     public static boolean isMarker(String name) {
         return name.equals(LOST_FINGERPRINTS_MARKER)
-                || isPromotionMarker(name)
                 || UNKNOWN_OFFSETS_MARKER.matcher(name).matches();
     }
 

@@ -21,44 +21,40 @@ import java.util.zip.CRC32C;
  * repeated, by ascending partition:
  *   uint16  partition
  *   int64   offset, positive
- *   In the entry of partition 255, which may then have the offset 0, bit 62 of the offset marks a token that requires the dense network.
  * optional, the cluster:
  *   uint16  256
  *   int64   cluster tag, positive
  * uint32  CRC32C of the preceding bytes
  * </pre>
  *
- * The tag has the layout of a partition that no cluster can have, and the mark that of an offset, so clients of earlier releases parse and merge both.
+ * The tag has the layout of a partition that no cluster can have, so clients of release 0.2.0 parse and merge it.
  */
 public final class Token {
     /** The cluster tag of a token that does not name its cluster. */
     public static final long NO_CLUSTER_TAG = 0;
 
-    public static final Token EMPTY = new Token(new int[0], new long[0], NO_CLUSTER_TAG, false);
+    public static final Token EMPTY = new Token(new int[0], new long[0], NO_CLUSTER_TAG);
 
     private static final byte FORMAT_VERSION = 1;
-    public static final int MAX_PARTITION = 255;
+    private static final int MAX_PARTITION = 255;
     private static final int CLUSTER_TAG_KEY = MAX_PARTITION + 1;
-    private static final long DENSE_MARK = 1L << 62;
     private static final int ENTRY_BYTES = Short.BYTES + Long.BYTES;
     private static final int OVERHEAD_BYTES = Byte.BYTES + Integer.BYTES;
 
     private final int[] partitions;
     private final long[] offsets;
     private final long clusterTag;
-    private final boolean hasDenseMark;
 
-    private Token(int[] partitions, long[] offsets, long clusterTag, boolean hasDenseMark) {
+    private Token(int[] partitions, long[] offsets, long clusterTag) {
         this.partitions = partitions;
         this.offsets = offsets;
         this.clusterTag = clusterTag;
-        this.hasDenseMark = hasDenseMark;
     }
 
     /** Returns the token of the events below {@code offset} in one partition. */
     public static Token of(int partition, long offset) {
         checkEntry(partition, offset);
-        return offset == 0 ? EMPTY : new Token(new int[] {partition}, new long[] {offset}, NO_CLUSTER_TAG, false);
+        return offset == 0 ? EMPTY : new Token(new int[] {partition}, new long[] {offset}, NO_CLUSTER_TAG);
     }
 
     /** Returns the token of the events below {@code offsetsByPartition[p]} in each partition p. */
@@ -73,7 +69,7 @@ public final class Token {
                 offsets[count++] = offsetsByPartition[partition];
             }
         }
-        return new Token(Arrays.copyOf(partitions, count), Arrays.copyOf(offsets, count), NO_CLUSTER_TAG, false);
+        return new Token(Arrays.copyOf(partitions, count), Arrays.copyOf(offsets, count), NO_CLUSTER_TAG);
     }
 
     /**
@@ -105,28 +101,19 @@ public final class Token {
                 throw createMalformedError(text, fieldName);
             }
         }
-        int count = partitions.length;
-        long clusterTag = count > 0 && partitions[count - 1] == CLUSTER_TAG_KEY ? offsets[--count] : NO_CLUSTER_TAG;
-        boolean hasDenseMark = count > 0 && partitions[count - 1] == MAX_PARTITION && offsets[count - 1] >= DENSE_MARK;
-        if (hasDenseMark) {
-            offsets[count - 1] -= DENSE_MARK;
-            count -= offsets[count - 1] == 0 ? 1 : 0;
-        }
-        return new Token(Arrays.copyOf(partitions, count), Arrays.copyOf(offsets, count), clusterTag, hasDenseMark);
+        int lastIndex = partitions.length - 1;
+        return lastIndex >= 0 && partitions[lastIndex] == CLUSTER_TAG_KEY
+                ? new Token(Arrays.copyOf(partitions, lastIndex), Arrays.copyOf(offsets, lastIndex), offsets[lastIndex])
+                : new Token(partitions, offsets, NO_CLUSTER_TAG);
     }
 
     /** Returns the text form, which is never the empty string. */
     public String encode() {
-        long lastOffset = getOffset(MAX_PARTITION) + (hasDenseMark ? DENSE_MARK : 0);
-        int lowerCount = partitions.length - (getPartitionBound() > MAX_PARTITION ? 1 : 0);
-        int entryCount = lowerCount + (lastOffset == 0 ? 0 : 1) + (clusterTag == NO_CLUSTER_TAG ? 0 : 1);
+        int entryCount = partitions.length + (clusterTag == NO_CLUSTER_TAG ? 0 : 1);
         var buffer = ByteBuffer.allocate(OVERHEAD_BYTES + ENTRY_BYTES * entryCount);
         buffer.put(FORMAT_VERSION);
-        for (int index = 0; index < lowerCount; index++) {
+        for (int index = 0; index < partitions.length; index++) {
             buffer.putChar((char) partitions[index]).putLong(offsets[index]);
-        }
-        if (lastOffset != 0) {
-            buffer.putChar((char) MAX_PARTITION).putLong(lastOffset);
         }
         if (clusterTag != NO_CLUSTER_TAG) {
             buffer.putChar((char) CLUSTER_TAG_KEY).putLong(clusterTag);
@@ -142,20 +129,7 @@ public final class Token {
         }
         var merged = new long[Math.max(getPartitionBound(), other.getPartitionBound())];
         Arrays.setAll(merged, partition -> Math.max(getOffset(partition), other.getOffset(partition)));
-        Token token = ofOffsets(merged).withClusterTag(Math.max(clusterTag, other.clusterTag));
-        return hasDenseMark || other.hasDenseMark ? token.withDenseRequired() : token;
-    }
-
-    /**
-     * Returns whether a score reflects this token only once a periodic dense network has its events, as for a barrier. A barrier of
-     * 256 partitions has no mark, because an earlier client would merge that as a higher offset. It names every partition instead.
-     */
-    public boolean isDenseRequired() {
-        return hasDenseMark || partitions.length > MAX_PARTITION;
-    }
-
-    public Token withDenseRequired() {
-        return isDenseRequired() ? this : new Token(partitions, offsets, clusterTag, true);
+        return ofOffsets(merged).withClusterTag(Math.max(clusterTag, other.clusterTag));
     }
 
     public long getClusterTag() {
@@ -164,7 +138,7 @@ public final class Token {
 
     public Token withClusterTag(long newClusterTag) {
         checkArgument(newClusterTag >= 0, "newClusterTag is %s; expected at least 0", newClusterTag);
-        return new Token(partitions, offsets, newClusterTag, hasDenseMark);
+        return new Token(partitions, offsets, newClusterTag);
     }
 
     public boolean isEmpty() {
@@ -201,14 +175,13 @@ public final class Token {
     public boolean equals(Object other) {
         return other instanceof Token token
                 && clusterTag == token.clusterTag
-                && hasDenseMark == token.hasDenseMark
                 && Arrays.equals(partitions, token.partitions)
                 && Arrays.equals(offsets, token.offsets);
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(Arrays.hashCode(partitions), Arrays.hashCode(offsets), clusterTag, hasDenseMark);
+        return Objects.hash(Arrays.hashCode(partitions), Arrays.hashCode(offsets), clusterTag);
     }
 
     @Override
@@ -219,9 +192,6 @@ public final class Token {
         }
         if (clusterTag != NO_CLUSTER_TAG) {
             text.add("clusterTag=" + Long.toHexString(clusterTag));
-        }
-        if (hasDenseMark) {
-            text.add("dense");
         }
         return text.toString();
     }

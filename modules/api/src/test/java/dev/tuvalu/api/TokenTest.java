@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
-import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Size;
@@ -94,17 +93,5 @@ class TokenTest {
                 .hasMessageStartingWith("min_token: ")
                 .hasMessageContaining(expectedProblem)
                 .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT);
-    }
-
-    @Test
-    void denseRequirementSurvivesEncodingAndMerging() {
-        for (Token plain : List.of(Token.EMPTY, Token.of(3, 9).withClusterTag(7), Token.of(255, 9))) {
-            Token required = Token.parse(plain.withDenseRequired().encode(), "token");
-
-            assertThat(Token.parse(plain.encode(), "token").isDenseRequired()).isFalse();
-            assertThat(required).isEqualTo(plain.withDenseRequired());
-            assertThat(required.getOffset(255)).isEqualTo(plain.getOffset(255));
-            assertThat(Token.of(0, 1).merge(required).isDenseRequired()).isTrue();
-        }
     }
 }

@@ -39,27 +39,6 @@ public final class ClusterOptions {
             description = "PEM certificates to trust for https URLs, instead of the JDK's.")
     private @Nullable Path caCertificateFile;
 
-    /** What the names of the options begin with. */
-    private final String prefix;
-
-    public ClusterOptions() {
-        prefix = "--";
-    }
-
-    /** Takes the options with which a command selects a second cluster. */
-    ClusterOptions(
-            String prefix,
-            @Nullable Path directory,
-            List<String> urls,
-            @Nullable Path apiTokenFile,
-            @Nullable Path caCertificateFile) {
-        this.prefix = prefix;
-        this.directory = directory;
-        this.urls = urls;
-        this.apiTokenFile = apiTokenFile;
-        this.caCertificateFile = caCertificateFile;
-    }
-
     /** Returns whether {@code --dir} or {@code --url} was given. */
     public boolean isSpecified() {
         return directory != null || !urls.isEmpty();
@@ -68,7 +47,7 @@ public final class ClusterOptions {
     /** Returns the cluster that {@code --dir} names, or nothing when {@code --url} selects the cluster. */
     public Optional<LocalCluster> findLocalCluster() throws IOException {
         if ((directory == null) == urls.isEmpty()) {
-            throw new IllegalArgumentException("Expected exactly one of %1$sdir and %1$surl".formatted(prefix));
+            throw new IllegalArgumentException("Expected exactly one of --dir and --url");
         }
         return directory == null ? Optional.empty() : Optional.of(LocalCluster.openCluster(directory));
     }
@@ -80,7 +59,7 @@ public final class ClusterOptions {
             return localCluster.get().getEndpoint();
         }
         if (apiTokenFile == null) {
-            throw new IllegalArgumentException("%1$surl requires %1$sapi-token-file".formatted(prefix));
+            throw new IllegalArgumentException("--url requires --api-token-file");
         }
         return new ClusterEndpoint(
                 List.copyOf(urls),
@@ -88,7 +67,7 @@ public final class ClusterOptions {
                 caCertificateFile == null ? null : loadTrustManagers(caCertificateFile));
     }
 
-    private TrustManagerFactory loadTrustManagers(Path certificateFile) throws IOException {
+    private static TrustManagerFactory loadTrustManagers(Path certificateFile) throws IOException {
         try (InputStream input = Files.newInputStream(certificateFile)) {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
@@ -101,8 +80,7 @@ public final class ClusterOptions {
             return factory;
         } catch (GeneralSecurityException e) {
             throw new IllegalArgumentException(
-                    "%sca-certificate is %s; expected PEM certificates (%s)"
-                            .formatted(prefix, certificateFile, e.getMessage()),
+                    "--ca-certificate is %s; expected PEM certificates (%s)".formatted(certificateFile, e.getMessage()),
                     e);
         }
     }

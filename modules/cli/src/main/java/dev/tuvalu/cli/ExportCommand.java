@@ -5,7 +5,6 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.base.Stopwatch;
 import dev.tuvalu.api.v1.Topology;
-import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.dataset.FileSync;
 import dev.tuvalu.dataset.embedding.DormantRowSpool;
@@ -63,7 +62,7 @@ final class ExportCommand extends Subcommand {
                     feature,
                     topology.getFeatures(feature).getStringIds(),
                     topology.getDimension(),
-                    Schema.fromTopology(topology).listBiasObjectives());
+                    topology.getObjectivesList());
             writeShards(connection, writer);
             rowCount = writer.getRowCount();
         }

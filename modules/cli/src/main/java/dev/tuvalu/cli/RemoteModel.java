@@ -4,13 +4,8 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.AppendEventsRequest;
-import dev.tuvalu.api.v1.CheckpointPart;
-import dev.tuvalu.api.v1.CheckpointRequest;
 import dev.tuvalu.api.v1.CreateCutRequest;
 import dev.tuvalu.api.v1.Cut;
-import dev.tuvalu.api.v1.EventEntries;
-import dev.tuvalu.api.v1.ReadEventsRequest;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
@@ -27,12 +22,11 @@ import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.NodeProbe;
 import dev.tuvalu.client.ClientSettings;
-import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.loadgen.connection.Calls;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
 import dev.tuvalu.monitoring.HealthCause;
 import dev.tuvalu.monitoring.OverviewCollector;
-import dev.tuvalu.snapshot.rollback.ClusterHistory;
+import dev.tuvalu.snapshot.ClusterModel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -43,7 +37,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Reaches a cluster's model through the public interface. A failed read is repeated on any trainer that has the shard. */
-final class RemoteModel implements ClusterHistory, AutoCloseable {
+final class RemoteModel implements ClusterModel, AutoCloseable {
     /** A failed cut may have held the other shards, so they train for at least this long before the next one. */
     private static final long MIN_CUT_RETRY_MILLIS = 1000;
 
@@ -56,7 +50,6 @@ final class RemoteModel implements ClusterHistory, AutoCloseable {
     private final ReplicaPacer pacer;
     private final TrainerSelector copies;
     private final TrainerSelector owners;
-    private volatile boolean isPaced = true;
 
     /** Sends one operation at a time, which keeps their order. */
     RemoteModel(ClusterEndpoint endpoint, Duration timeout) {
@@ -69,11 +62,6 @@ final class RemoteModel implements ClusterHistory, AutoCloseable {
         this.copies = new TrainerSelector(connection, Set.of("owner", "standby"));
         this.owners = new TrainerSelector(connection, Set.of("owner"));
         this.sender = new OperationSender(connection, connection::sendOperation, timeout);
-    }
-
-    /** The pacer waits for events, which a rollback pauses. The owners still wait for replicas that are far behind. */
-    void disablePacing() {
-        isPaced = false;
     }
 
     @Override
@@ -97,32 +85,12 @@ final class RemoteModel implements ClusterHistory, AutoCloseable {
     }
 
     @Override
-    public CheckpointPart readCheckpoint(CheckpointRequest request) {
-        return retryCall(() -> copies.callTrainer(request.getShard(), trainer -> trainer.readCheckpoint(request)));
-    }
-
-    @Override
-    public EventEntries readEvents(ReadEventsRequest request) {
-        return retryCall(() -> selectIngestNode().readEvents(request));
-    }
-
-    @Override
-    public TokenResponse appendEvents(AppendEventsRequest request) {
-        return retryCall(() -> selectIngestNode().appendEvents(request));
-    }
-
-    @Override
     public Cut createCut(String minToken) {
         var request = CreateCutRequest.newBuilder().setMinToken(minToken).build();
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         return Calls.retryUntilSuccess(timeout, () -> {
             try {
-                Cut cut = callCoordinator(request);
-                while (cut.hasPendingId()) {
-                    Calls.checkAvailable(System.nanoTime() - deadlineNanos < 0, "A shard has not reached the cut");
-                    cut = callCoordinator(request.toBuilder().setPendingCut(cut).build());
-                }
-                return cut;
+                return Calls.waitForResult(
+                        owners.callTrainer(getTopology().getShardCount(), trainer -> trainer.createCut(request)));
             } catch (TuvaluException error) {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(
                         ThreadLocalRandom.current().nextLong(MIN_CUT_RETRY_MILLIS, 2 * MIN_CUT_RETRY_MILLIS)));
@@ -134,12 +102,16 @@ final class RemoteModel implements ClusterHistory, AutoCloseable {
 
     @Override
     public Optional<SourceList> listSourcesAt(String cutToken) {
-        return retryCall(() -> selectIngestNode()
-                .listSourcesAt(cutToken)
-                .thenApply(Optional::of)
-                .exceptionallyCompose(error -> Calls.getErrorCode(error) == ErrorCode.STALE
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : CompletableFuture.failedFuture(error)));
+        return retryCall(() -> {
+            List<Topology.Node> nodes = listIngestNodes();
+            return connection
+                    .getNodeClient(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())))
+                    .listSourcesAt(cutToken)
+                    .thenApply(Optional::of)
+                    .exceptionallyCompose(error -> Calls.getErrorCode(error) == ErrorCode.STALE
+                            ? CompletableFuture.completedFuture(Optional.empty())
+                            : CompletableFuture.failedFuture(error));
+        });
     }
 
     @Override
@@ -149,9 +121,7 @@ final class RemoteModel implements ClusterHistory, AutoCloseable {
 
     @Override
     public CompletableFuture<RestoreRowsResponse> startRestoreRows(RestoreRowsRequest request) {
-        if (isPaced) {
-            pacer.waitForReplicas();
-        }
+        pacer.waitForReplicas();
         return callOwner(request);
     }
 
@@ -203,16 +173,6 @@ final class RemoteModel implements ClusterHistory, AutoCloseable {
     @Override
     public void close() {
         connection.close();
-    }
-
-    private Cut callCoordinator(CreateCutRequest request) {
-        return Calls.waitForResult(
-                owners.callTrainer(getTopology().getShardCount(), trainer -> trainer.createCut(request)));
-    }
-
-    private NodeClient selectIngestNode() {
-        List<Topology.Node> nodes = listIngestNodes();
-        return connection.getNodeClient(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())));
     }
 
     private List<Topology.Node> listIngestNodes() {

@@ -58,8 +58,7 @@ final class SourcesCommand extends Subcommand {
                         SourceNames.indexSources(client.listSources().join().getSourcesList());
                 names.forEach(name -> checkArgument(
                         sources.containsKey(SourceNames.getFingerprint(name))
-                                || name.equals(SourceNames.LOST_FINGERPRINTS_MARKER)
-                                || SourceNames.isPromotionMarker(name),
+                                || name.equals(SourceNames.LOST_FINGERPRINTS_MARKER),
                         "The cluster has no source \"%s\"",
                         name));
                 update.getSourcesBuilderList()

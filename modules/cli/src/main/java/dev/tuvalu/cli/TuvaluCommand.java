@@ -28,12 +28,10 @@ public final class TuvaluCommand {
             RemoveCommand.class,
             CheckStopCommand.class,
             UpgradeCommand.class,
-            SchemaCommand.class,
             RecoverCommand.class,
             InitCommand.class,
             ReplayCommand.class,
             ConsumeCommand.class,
-            FollowCommand.class,
             SourcesCommand.class,
             EvaluateCommand.class,
             VerifyCommand.class,
@@ -41,7 +39,6 @@ public final class TuvaluCommand {
             ImportCommand.class,
             SnapshotCommand.class,
             RestoreCommand.class,
-            RollbackCommand.class,
             BenchCommand.class);
 
     private TuvaluCommand() {}

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 final class BatchFilter {
     private BatchFilter() {}
 
-    /** Requires a batch without string_ids, in which some event has an action. An event with labels has the empty one. */
+    /** Requires a batch in which some event has an action. An event with labels has the empty one. */
     static SendEventsRequest selectEvents(SendEventsRequest batch, Predicate<String> isSelected) {
         List<String> names =
                 batch.getActionNamesList().stream().filter(isSelected).toList();
@@ -64,7 +64,9 @@ final class BatchFilter {
                 if (column.getIdCountsCount() > 0) {
                     selected.addIdCounts(endIndex - startIndex);
                 }
-                if (column.getNumbersCount() > 0) {
+                if (column.getStringIdsCount() > 0) {
+                    selected.addAllStringIds(column.getStringIdsList().subList(startIndex, endIndex));
+                } else if (column.getNumbersCount() > 0) {
                     selected.addAllNumbers(column.getNumbersList().subList(startIndex, endIndex));
                 } else {
                     selected.addAllIds(column.getIdsList().subList(startIndex, endIndex));

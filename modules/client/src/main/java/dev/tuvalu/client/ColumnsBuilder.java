@@ -2,22 +2,19 @@ package dev.tuvalu.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.v1.Column;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 
 /** Transposes rows of IDs into one column per feature. */
 final class ColumnsBuilder {
     private final List<String> features;
-    private final Set<String> featureSet;
     private final List<Column.Builder> columns;
     private int rowCount;
-    private int totalIdCount;
 
     ColumnsBuilder(List<String> features) {
         this.features = List.copyOf(features);
-        featureSet = new HashSet<>(features);
         columns = features.stream()
                 .map(feature -> Column.newBuilder().setFeature(feature))
                 .toList();
@@ -34,19 +31,19 @@ final class ColumnsBuilder {
 
     void addRow(FeatureValues values) {
         checkArgument(
-                featureSet.containsAll(values.getFeatures()),
+                features.containsAll(values.getFeatures()),
                 "The values have the features %s; expected only %s",
                 values.getFeatures(),
                 features);
         for (Column.Builder column : columns) {
-            FeatureValues.Value value = values.getValue(column.getFeature());
-            addIdCount(value.addToColumn(column), value.countIds());
+            Column value = values.getColumn(column.getFeature());
+            addIdCount(
+                    column.addAllIds(value.getIdsList())
+                            .addAllStringIds(value.getStringIdsList())
+                            .addAllNumbers(value.getNumbersList()),
+                    IdColumns.countIds(value));
         }
         rowCount++;
-    }
-
-    int getIdCount() {
-        return totalIdCount;
     }
 
     List<Column> build() {
@@ -55,12 +52,9 @@ final class ColumnsBuilder {
 
     /** The field id_counts stays empty while every row has one ID. */
     private void addIdCount(Column.Builder column, int idCount) {
-        totalIdCount += idCount;
         if (idCount != 1 || column.getIdCountsCount() > 0) {
-            while (column.getIdCountsCount() < rowCount) {
-                column.addIdCounts(1);
-            }
-            column.addIdCounts(idCount);
+            column.addAllIdCounts(Collections.nCopies(rowCount - column.getIdCountsCount(), 1))
+                    .addIdCounts(idCount);
         }
     }
 }

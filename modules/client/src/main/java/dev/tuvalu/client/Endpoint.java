@@ -30,13 +30,11 @@ final class Endpoint implements AutoCloseable {
     private volatile boolean suspected;
     private volatile long suspectedSinceNanos;
     private volatile long lastResponseNanos;
-    private volatile long lastRefusalNanos;
 
     Endpoint(ClientRuntime runtime, String url) {
         this.runtime = runtime;
         client = runtime.connectNode(url);
         lastResponseNanos = runtime.getNanos();
-        lastRefusalNanos = lastResponseNanos - 1;
         latency = new PeakLatency(lastResponseNanos);
         clock = new NodeClock(runtime);
     }
@@ -99,14 +97,6 @@ final class Endpoint implements AutoCloseable {
         if (lastResponseNanos - startNanos < 0) {
             markSuspected();
         }
-    }
-
-    void recordRefusal() {
-        lastRefusalNanos = runtime.getNanos();
-    }
-
-    boolean hasRefusedSince(long startNanos) {
-        return lastRefusalNanos - startNanos >= 0;
     }
 
     long getNanosSinceResponse(long nowNanos) {

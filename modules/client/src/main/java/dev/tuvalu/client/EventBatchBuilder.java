@@ -48,10 +48,6 @@ public final class EventBatchBuilder {
         return outcomes.getEventCount();
     }
 
-    int getIdCount() {
-        return columns.getIdCount();
-    }
-
     /** Builds the request. Requests with equal IDs and equal events are trained once. */
     public SendEventsRequest build(String batchId) {
         return outcomes.buildRequest()

@@ -3,7 +3,7 @@ package dev.tuvalu.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.tuvalu.api.BatchLimits;
+import com.google.common.primitives.Ints;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.IdColumns;
@@ -33,14 +33,13 @@ public final class EventSender implements AutoCloseable {
     /** Flushes wait for {@code reported}, which completes only after every caller's copy of its action's token. */
     private record Batch(
             EventBatchBuilder events,
-            BatchLimits limits,
             Map<String, CompletableFuture<Token>> tokensByAction,
             CompletableFuture<Void> reported) {}
 
     private final TuvaluClient client;
     private final List<String> features;
     private final Topology topology;
-    private final boolean hasStringIds;
+    private final int maxStringIdsPerEvent;
     private final boolean hasNumbers;
     private final int maxBatchEvents;
     private final long lingerNanos;
@@ -60,11 +59,16 @@ public final class EventSender implements AutoCloseable {
         checkFeatures(topology, features);
         this.client = client;
         this.features = List.copyOf(features);
-        hasStringIds = topology.getFeaturesList().stream()
-                .anyMatch(feature -> feature.getStringIds() && features.contains(feature.getName()));
+        maxStringIdsPerEvent = topology.getFeaturesList().stream()
+                .filter(feature -> feature.getStringIds() && features.contains(feature.getName()))
+                .mapToInt(feature -> Math.max(1, feature.getMaxIds()))
+                .sum();
         hasNumbers = topology.getFeaturesList().stream()
                 .anyMatch(feature -> feature.getNumeric() && features.contains(feature.getName()));
-        this.maxBatchEvents = maxBatchEvents;
+        // The longest string IDs may fill half of a message.
+        int maxMessageEvents =
+                Limits.MAX_REQUEST_BYTES / 2 / Math.max(1, maxStringIdsPerEvent * Limits.MAX_STRING_ID_BYTES);
+        this.maxBatchEvents = Ints.min(maxBatchEvents, topology.getMaxEvents(), maxMessageEvents);
         lingerNanos = linger.toNanos();
     }
 
@@ -76,7 +80,7 @@ public final class EventSender implements AutoCloseable {
      */
     public CompletableFuture<Token> sendEvent(String action, long... ids) {
         checkAction(action);
-        checkArgument(!hasStringIds, "A feature has string IDs; expected a LabeledEvent");
+        checkArgument(maxStringIdsPerEvent == 0, "A feature has string IDs; expected a LabeledEvent");
         checkArgument(!hasNumbers, "A feature has type = number; expected a LabeledEvent");
         return addToBatch(action, events -> events.addEvent(action, ids));
     }
@@ -90,7 +94,7 @@ public final class EventSender implements AutoCloseable {
         checkObjectives("weights", event.weights());
         event.labels().forEach(this::checkLabel);
         topology.getFeaturesList()
-                .forEach(feature -> checkValue(feature, event.values().getValue(feature.getName())));
+                .forEach(feature -> checkValue(feature, event.values().getColumn(feature.getName())));
         return addToBatch(event.action(), events -> events.addEvent(event));
     }
 
@@ -109,9 +113,7 @@ public final class EventSender implements AutoCloseable {
             token = batch.tokensByAction()
                     .computeIfAbsent(action, ignored -> new CompletableFuture<>())
                     .copy();
-            int eventCount = events.getEventCount();
-            isFull = (eventCount == maxBatchEvents || batch.limits().isFull(eventCount, events.getIdCount()))
-                    && detachBatch(batch);
+            isFull = batch.events().getEventCount() == maxBatchEvents && detachBatch(batch);
         }
         if (isFull) {
             sendBatch(batch);
@@ -157,17 +159,16 @@ public final class EventSender implements AutoCloseable {
     }
 
     private void checkObjectives(String fieldName, Map<String, Float> values) {
-        List<String> objectives = client.getTopology().getObjectivesList();
         checkArgument(
-                objectives.containsAll(values.keySet()),
+                topology.getObjectivesList().containsAll(values.keySet()),
                 "%s is %s; expected only the objectives %s",
                 fieldName,
                 values,
-                objectives);
+                topology.getObjectivesList());
     }
 
     private void checkLabel(String objective, float label) {
-        boolean isAmount = client.getTopology().containsMaxValues(objective);
+        boolean isAmount = topology.containsMaxValues(objective);
         if (!Limits.isValidLabel(label, isAmount)) {
             throw new IllegalArgumentException("labels.%s is %s; expected %s"
                     .formatted(objective, label, Limits.describeLabelRange(objective, isAmount)));
@@ -175,7 +176,7 @@ public final class EventSender implements AutoCloseable {
     }
 
     private void checkAction(String action) {
-
+        // Unlike the features, the actions can change while the cluster exists.
         Set<String> actions = client.getTopology().getActionLabelsMap().keySet();
         if (!actions.contains(action)) {
             throw new IllegalArgumentException(
@@ -183,8 +184,8 @@ public final class EventSender implements AutoCloseable {
         }
     }
 
-    private static void checkValue(Topology.Feature feature, FeatureValues.Value value) {
-        int idCount = value.countIds();
+    private static void checkValue(Topology.Feature feature, Column value) {
+        int idCount = IdColumns.countIds(value);
         int minIdCount = feature.getOptional() || feature.getMaxIds() > 0 ? 0 : 1;
         int maxIdCount = Math.max(1, feature.getMaxIds());
         checkArgument(
@@ -195,20 +196,19 @@ public final class EventSender implements AutoCloseable {
                 minIdCount,
                 maxIdCount);
         checkArgument(
-                value.countNumbers() == (feature.getNumeric() ? idCount : 0),
+                value.getNumbersCount() == (feature.getNumeric() ? idCount : 0),
                 "%s has a value of the wrong type; expected %s",
                 feature.getName(),
                 feature.getNumeric() ? "a number" : "IDs");
         checkArgument(
-                value.stringIds().size() == (feature.getStringIds() ? idCount : 0),
+                value.getStringIdsCount() == (feature.getStringIds() ? idCount : 0),
                 "%s has IDs of the wrong type; expected %s",
                 feature.getName(),
                 feature.getStringIds() ? "strings" : "integers");
     }
 
     private Batch createBatch(EventBatchBuilder events) {
-        var batch = new Batch(
-                events, BatchLimits.fromTopology(client.getTopology()), new HashMap<>(), new CompletableFuture<>());
+        var batch = new Batch(events, new HashMap<>(), new CompletableFuture<>());
         client.getRuntime().scheduleTask(lingerNanos, () -> {
             if (detachBatch(batch)) {
                 sendBatch(batch);
@@ -229,8 +229,7 @@ public final class EventSender implements AutoCloseable {
 
     /** An action that was removed after its events were added fails only those. */
     private void sendBatch(Batch batch) {
-        SendEventsRequest request =
-                hashStringIds(batch.events().build(UUID.randomUUID().toString()));
+        SendEventsRequest request = batch.events().build(UUID.randomUUID().toString());
         Topology current = client.getTopology();
         Predicate<String> isValid =
                 action -> action.equals(EventOutcomes.NO_ACTION) || current.containsActionLabels(action);
@@ -251,15 +250,6 @@ public final class EventSender implements AutoCloseable {
             }
             unacknowledged.remove(batch);
         });
-    }
-
-    /** The routing needs the hashes anyway. Sending them spares the ingest node that work, and bounds the size of the request. */
-    private static SendEventsRequest hashStringIds(SendEventsRequest request) {
-        SendEventsRequest.Builder hashed = request.toBuilder().clearColumns();
-        for (Column column : request.getColumnsList()) {
-            hashed.addColumns(column.getStringIdsCount() > 0 ? IdColumns.convertToIds(column) : column);
-        }
-        return hashed.build();
     }
 
     /**

@@ -180,9 +180,7 @@ final class GrpcChannel implements AutoCloseable {
                 return;
             }
             TuvaluException error = GrpcErrors.toTuvaluException(status, trailers);
-            if (error.getCode() == ErrorCode.OVERLOADED && weight == Limits.SCORE_BATCH_WEIGHT) {
-                limiter.recordBatchRefusal(System.nanoTime());
-            } else if (error.getCode() == ErrorCode.OVERLOADED) {
+            if (error.getCode() == ErrorCode.OVERLOADED) {
                 limiter.recordRefusal(System.nanoTime());
             }
             if (!trailers.containsKey(GrpcErrors.ERROR_CODE_KEY)) {

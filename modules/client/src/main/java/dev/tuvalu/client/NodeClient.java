@@ -2,16 +2,10 @@ package dev.tuvalu.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.tuvalu.api.v1.AddFingerprintsRequest;
 import dev.tuvalu.api.v1.AdminGrpc;
-import dev.tuvalu.api.v1.AppendEventsRequest;
-import dev.tuvalu.api.v1.ApplySchemaRequest;
-import dev.tuvalu.api.v1.ApplySchemaResponse;
 import dev.tuvalu.api.v1.BarrierRequest;
 import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.CheckStopResponse;
-import dev.tuvalu.api.v1.CheckpointPart;
-import dev.tuvalu.api.v1.CheckpointRequest;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.CreateCutRequest;
 import dev.tuvalu.api.v1.Cut;
@@ -21,17 +15,13 @@ import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainRequest;
 import dev.tuvalu.api.v1.DrainResponse;
-import dev.tuvalu.api.v1.EventEntries;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.FinalizeUpgradeRequest;
-import dev.tuvalu.api.v1.FingerprintPage;
 import dev.tuvalu.api.v1.HealthRequest;
 import dev.tuvalu.api.v1.IngestGrpc;
 import dev.tuvalu.api.v1.ListDeletionsRequest;
 import dev.tuvalu.api.v1.ListSourcesRequest;
-import dev.tuvalu.api.v1.ReadEventsRequest;
-import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.api.v1.RemoveNodeRequest;
 import dev.tuvalu.api.v1.RemoveNodeResponse;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
@@ -199,10 +189,6 @@ public final class NodeClient implements NodeCalls {
         return startCall(AdminGrpc.getReadSnapshotStepsMethod(), request, SNAPSHOT_STEPS_TIMEOUT.toNanos());
     }
 
-    public CompletableFuture<CheckpointPart> readCheckpoint(CheckpointRequest request) {
-        return startCall(AdminGrpc.getReadCheckpointMethod(), request, SNAPSHOT_STEPS_TIMEOUT.toNanos());
-    }
-
     public CompletableFuture<Cut> createCut(CreateCutRequest request) {
         return startCall(AdminGrpc.getCreateCutMethod(), request, SNAPSHOT_STEPS_TIMEOUT.toNanos());
     }
@@ -216,22 +202,6 @@ public final class NodeClient implements NodeCalls {
 
     public CompletableFuture<RestoreRowsResponse> restoreRows(RestoreRowsRequest request) {
         return startCall(AdminGrpc.getRestoreRowsMethod(), request, EXPORT_TIMEOUT.toNanos());
-    }
-
-    public CompletableFuture<EventEntries> readEvents(ReadEventsRequest request) {
-        return startCall(AdminGrpc.getReadEventsMethod(), request, SNAPSHOT_STEPS_TIMEOUT.toNanos());
-    }
-
-    public CompletableFuture<TokenResponse> appendEvents(AppendEventsRequest request) {
-        return startCall(AdminGrpc.getAppendEventsMethod(), request, ingestTimeoutNanos);
-    }
-
-    public CompletableFuture<FingerprintPage> readFingerprints(ReadFingerprintsRequest request) {
-        return startCall(AdminGrpc.getReadFingerprintsMethod(), request, ingestTimeoutNanos);
-    }
-
-    public CompletableFuture<TokenResponse> addFingerprints(AddFingerprintsRequest request) {
-        return startCall(AdminGrpc.getAddFingerprintsMethod(), request, ingestTimeoutNanos);
     }
 
     public CompletableFuture<DeletionRecord> listDeletions(ListDeletionsRequest request) {
@@ -266,14 +236,5 @@ public final class NodeClient implements NodeCalls {
 
     private long getReadTimeoutNanos(int maxWaitMillis) {
         return readTimeoutNanos + MILLISECONDS.toNanos(Integer.toUnsignedLong(maxWaitMillis));
-    }
-
-    /** Requests the schema of {@code configJson}, and returns whether it is in effect on this node. Repeat the call until then. */
-    public CompletableFuture<Boolean> applySchema(String configJson) {
-        return startCall(
-                        AdminGrpc.getApplySchemaMethod(),
-                        ApplySchemaRequest.newBuilder().setConfig(configJson).build(),
-                        readTimeoutNanos)
-                .thenApply(ApplySchemaResponse::getInEffect);
     }
 }

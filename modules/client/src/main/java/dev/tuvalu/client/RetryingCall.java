@@ -73,7 +73,7 @@ final class RetryingCall<R> {
                 Futures.addCallback(endpoint.startCall(operation), (response, error) -> {
                     if (error == null) {
                         policy.feedback().recordResponse(endpoint, response, runtime.getNanos() - attemptStartNanos);
-                        handleResponse(endpoint, response);
+                        handleResponse(response);
                     } else {
                         handleError(endpoint, (TuvaluException) error);
                     }
@@ -134,12 +134,12 @@ final class RetryingCall<R> {
         return true;
     }
 
-    private void handleResponse(Endpoint endpoint, R response) {
+    private void handleResponse(R response) {
         if (result.complete(response)) {
             policy.budget().recordCall();
             // A successful retry wasted no capacity, so the calls that an outage has queued drain at the cluster's
-            // rate. On a replica that refuses other calls meanwhile, a retry has only displaced one of them.
-            if (isChargedRetry && !(policy.failsFast() && endpoint.hasRefusedSince(startNanos))) {
+            // rate.
+            if (isChargedRetry) {
                 policy.budget().refundAttempt();
             }
         }
@@ -151,10 +151,7 @@ final class RetryingCall<R> {
         try {
             switch (error.getCode()) {
                 case UNAVAILABLE, STALE -> endpoint.markSuspected();
-                case OVERLOADED -> {
-                    endpoint.recordRefusal();
-                    policy.feedback().recordRefusal(endpoint);
-                }
+                case OVERLOADED -> policy.feedback().recordRefusal(endpoint);
                 case INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED, TOO_LARGE, INTERNAL, DATA_LOSS ->
                     throw error;
             }

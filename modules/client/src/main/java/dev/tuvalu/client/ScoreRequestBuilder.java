@@ -52,9 +52,7 @@ public final class ScoreRequestBuilder {
     /** Adds the values of request-side features. */
     @CanIgnoreReturnValue
     public ScoreRequestBuilder addRequestValues(FeatureValues values) {
-        values.getFeatures()
-                .forEach(feature -> request.addColumns(
-                        values.getValue(feature).addToColumn(Column.newBuilder().setFeature(feature))));
+        values.getFeatures().forEach(feature -> request.addColumns(values.getColumn(feature)));
         return this;
     }
 
@@ -62,13 +60,6 @@ public final class ScoreRequestBuilder {
     @CanIgnoreReturnValue
     public ScoreRequestBuilder setMinToken(String minToken, Duration maxWait) {
         request.setMinToken(minToken).setMaxWaitMs(Math.toIntExact(maxWait.toMillis()));
-        return this;
-    }
-
-    /** Makes the minimum token also cover a periodic dense network, which can take a second. A barrier's token always does. */
-    @CanIgnoreReturnValue
-    public ScoreRequestBuilder setRequireDense(boolean requireDense) {
-        request.setRequireDense(requireDense);
         return this;
     }
 

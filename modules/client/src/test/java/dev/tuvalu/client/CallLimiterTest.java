@@ -25,20 +25,6 @@ class CallLimiterTest {
     }
 
     @Test
-    void refusedBatchesLowerTheLimitToTheCallsThatRemainPending() {
-        limiter.tryAddCall(30, 0);
-        limiter.recordBatchRefusal(0);
-        assertThat(addCallsUntilRefused(0)).isZero();
-        limiter.removeCall(30);
-        assertThat(addCallsUntilRefused(0)).isEqualTo(30);
-
-        limiter.removeCall(30);
-        limiter.recordBatchRefusal(0);
-        assertThat(addCallsUntilRefused(THROTTLE_NANOS - 1)).isEqualTo(CallLimiter.MIN_THROTTLED_CALLS);
-        assertThat(addCallsUntilRefused(THROTTLE_NANOS)).isEqualTo(MAX_CALLS - CallLimiter.MIN_THROTTLED_CALLS);
-    }
-
-    @Test
     void countsACallByItsWeight() {
         assertThat(limiter.tryAddCall(3, 0)).isTrue();
         assertThat(addCallsUntilRefused(0)).isEqualTo(MAX_CALLS - 3);

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.awaitility.Awaitility.await;
 
 import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import java.time.Duration;
 import java.util.List;
@@ -39,17 +38,6 @@ class EventSenderTest {
             assertThat(ingest.batches).isEmpty();
             var second = sender.sendEvent("view", 2, 20);
             assertThat(first).succeedsWithin(TIMEOUT).isEqualTo(second.join());
-        }
-    }
-
-    @Test
-    void batchesFollowALimitThatFallsAfterTheSendersCreation() {
-        try (var sender = new EventSender(client, FEATURES, 100, LONG_LINGER)) {
-            cluster.maxRequestIds = 6;
-            await().atMost(TIMEOUT).until(() -> client.getTopology().getMaxRequestIds() == 6);
-
-            var first = sender.sendEvent("view", 1, 10);
-            assertThat(sender.sendEvent("view", 2, 20)).succeedsWithin(TIMEOUT).isEqualTo(first.join());
         }
     }
 
@@ -145,7 +133,6 @@ class EventSenderTest {
             assertThat(tokens).map(CompletableFuture::isCompletedExceptionally).containsExactly(true, false, false);
             SendEventsRequest saved = ingest.batches.getFirst();
             assertThat(saved.getSkips().toByteArray()).containsExactly(1, 2);
-            third.values().setIds("device", StringIds.hashId("c"));
             assertThat(saved)
                     .isEqualTo(new EventBatchBuilder(features)
                             .addEvent(second)

@@ -49,8 +49,6 @@ final class FakeCluster implements AutoCloseable {
     /** Batches with one of these are refused, whatever the topology lists. */
     volatile List<String> removedActions = List.of();
 
-    volatile int maxRequestIds;
-
     volatile List<String> actions = List.of("view");
 
     Node addNode(String name, String role) {
@@ -100,7 +98,6 @@ final class FakeCluster implements AutoCloseable {
                 .addAllPartitionLeaders(partitionLeaders)
                 .setRetryHorizonMs(retryHorizon.toMillis())
                 .setUnixMs(unixMillis)
-                .setMaxRequestIds(maxRequestIds)
                 .setMaxEvents(Limits.MAX_EVENTS);
         actions.forEach(action -> topology.putActionLabels(action, true));
         FEATURES.forEach(feature -> topology.addFeaturesBuilder().setName(feature));

@@ -91,7 +91,7 @@ public final class Controller {
     private final int controllerCount;
     private final ControllerSettings settings;
     private final Supplier<PlacementPlanner> planner;
-    private final Supplier<RowCapacityPlanner> capacityPlanner;
+    private final RowCapacityPlanner capacityPlanner;
     private final ClusterRecorder recorder;
     private final MembershipClient membership;
     private final HeartbeatResponder responder;
@@ -136,11 +136,10 @@ public final class Controller {
                         ControllerSettings.fromConfig(config),
                         context.schema().shardCount(),
                         context.schema().partitionCount()));
-        this.capacityPlanner = context.liveConfig()
-                .followConfig(config -> new RowCapacityPlanner(
-                        context.schema(),
-                        TableSettings.fromConfig(config),
-                        () -> planner.get().settings().servingCopies()));
+        this.capacityPlanner = new RowCapacityPlanner(
+                context.schema(),
+                TableSettings.fromConfig(context.config()),
+                () -> planner.get().settings().servingCopies());
         this.recorder = new ClusterRecorder(context.config(), settings, loop.getNanos());
         this.membership = new MembershipClient(context, cluster, self, controllerAddresses, reportSupplier);
         this.responder = new HeartbeatResponder(
@@ -378,7 +377,7 @@ public final class Controller {
                 .filter(liveness::isExpectedBack)
                 .collect(Collectors.toSet());
         Plan next = planner.get().computePlan(plan, new Observation(name, nodes, reserved));
-        next = capacityPlanner.get().addRowCapacity(plan, next, nodes, loop.getUnixMillis());
+        next = capacityPlanner.addRowCapacity(plan, next, nodes, loop.getUnixMillis());
         next = recorder.addRecord(plan.placement(), next, nodes, nowNanos, loop.getUnixMillis());
         VersionState known = getKnownVersions();
         next = next.withClusterVersions(VersionPlanner.computeVersions(

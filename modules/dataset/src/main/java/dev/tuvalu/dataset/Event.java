@@ -22,7 +22,7 @@ public final class Event {
      * The labels of an event. In a mask, bit {@code i} stands for objective {@code i}.
      *
      * @param actionIndex an index into {@link EventSchema#getActionNames}, {@link #NO_ACTION} or {@link #UNKNOWN_ACTION}
-     * @param actionHash identifies the action as the row states it, whichever actions the schema has, and also if labels replace it; 0 without one
+     * @param actionHash identifies the action as the row states it, whichever actions the schema has; 0 without an action
      * @param positiveMask the objectives whose label is above 0
      * @param skip null if the row has no skip flag
      */

@@ -2,7 +2,6 @@ package dev.tuvalu.dataset;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
-import dev.tuvalu.api.BatchLimits;
 import dev.tuvalu.api.v1.Topology;
 import java.util.List;
 import java.util.Map;
@@ -14,20 +13,21 @@ import java.util.Map;
  * @param actionLabels the permitted values of the action column, and whether each is positive
  * @param objectives the label columns
  * @param maxValues by name, for each objective whose label is an amount
+ * @param maxEvents the most events of a batch
  */
 public record EventSchema(
         List<Topology.Feature> features,
         ImmutableSortedMap<String, Boolean> actionLabels,
         List<String> objectives,
         Map<String, Float> maxValues,
-        BatchLimits batchLimits) {
+        int maxEvents) {
     public static EventSchema fromTopology(Topology topology) {
         return new EventSchema(
                 topology.getFeaturesList(),
                 ImmutableSortedMap.copyOf(topology.getActionLabelsMap()),
                 List.copyOf(topology.getObjectivesList()),
                 topology.getMaxValuesMap(),
-                BatchLimits.fromTopology(topology));
+                topology.getMaxEvents());
     }
 
     /** Returns the action names in the order to which {@link Event.Outcome#actionIndex} refers. */

@@ -3,9 +3,7 @@ package dev.tuvalu.dataset;
 import com.google.common.primitives.ImmutableDoubleArray;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import dev.tuvalu.api.LabelColumns;
 import java.io.IOException;
-import java.util.function.DoublePredicate;
 
 /**
  * The parts of an {@link Event.Outcome} that an event with binary labels and one weight lacks.
@@ -21,22 +19,6 @@ public record OutcomeDetails(ImmutableDoubleArray labels, ImmutableDoubleArray w
 
     public boolean isEmpty() {
         return labels.isEmpty() && weights.isEmpty() && !late;
-    }
-
-    /** Returns the details that a schema with only the first {@code objectiveCount} objectives reads from the same row. */
-    public OutcomeDetails limitObjectives(int objectiveCount) {
-        return labels.length() <= objectiveCount && weights.length() <= objectiveCount
-                ? this
-                : new OutcomeDetails(
-                        limitValues(labels, objectiveCount, label -> LabelColumns.isBinary((float) label)),
-                        limitValues(weights, objectiveCount, weight -> weight == 1),
-                        late);
-    }
-
-    private static ImmutableDoubleArray limitValues(
-            ImmutableDoubleArray values, int count, DoublePredicate isImplicit) {
-        ImmutableDoubleArray limited = values.subArray(0, Math.min(count, values.length()));
-        return limited.stream().allMatch(isImplicit) ? ImmutableDoubleArray.of() : limited;
     }
 
     int estimateHeapBytes() {

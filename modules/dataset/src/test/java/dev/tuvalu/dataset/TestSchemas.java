@@ -2,7 +2,6 @@ package dev.tuvalu.dataset;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.typesafe.config.ConfigFactory;
-import dev.tuvalu.api.BatchLimits;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.Schema;
@@ -21,7 +20,7 @@ public final class TestSchemas {
                 actionLabels,
                 List.of(),
                 Map.of(),
-                BatchLimits.ofEvents(Limits.MAX_EVENTS));
+                Limits.MAX_EVENTS);
     }
 
     public static EventSchema parseSchema(String overrides) {

@@ -3,21 +3,22 @@ package dev.tuvalu.frontend;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.base.Suppliers;
 import dev.tuvalu.api.ByteBudget;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.frontend.admission.AccessControl;
 import dev.tuvalu.frontend.admission.Admission;
 import dev.tuvalu.frontend.admission.BulkExecutor;
+import dev.tuvalu.frontend.admission.RequestMemory;
 import dev.tuvalu.frontend.grpc.GrpcServices;
 import dev.tuvalu.frontend.grpc.GrpcStreams;
 import dev.tuvalu.frontend.grpc.StreamShedder;
 import dev.tuvalu.frontend.http.HttpDispatcher;
 import dev.tuvalu.frontend.http.HttpRoutes;
 import dev.tuvalu.frontend.operation.Operations;
-import dev.tuvalu.frontend.operation.RequestSchema;
 import dev.tuvalu.frontend.operation.TokenWaits;
+import dev.tuvalu.request.JsonRequests;
+import dev.tuvalu.request.RequestValidator;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.InternalNettyServerCredentials;
@@ -40,7 +41,6 @@ import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.function.Supplier;
 
 /** The public listener of an ingest node, a trainer or a replica. */
 public final class PublicServer implements AutoCloseable {
@@ -60,10 +60,7 @@ public final class PublicServer implements AutoCloseable {
     private final Server server;
 
     private PublicServer(
-            FrontendSettings settings,
-            Supplier<RequestSchema> schema,
-            PrometheusMeterRegistry metrics,
-            NodeServices services) {
+            FrontendSettings settings, Schema schema, PrometheusMeterRegistry metrics, NodeServices services) {
         var address = new InetSocketAddress(settings.host(), settings.port());
         var access = new AccessControl(
                 settings.security(),
@@ -79,11 +76,12 @@ public final class PublicServer implements AutoCloseable {
                 .description("1 while the API token file is missing or invalid, otherwise 0")
                 .register(metrics);
         IngestService ingest = services.ingest();
-
+        var validator = new RequestValidator(schema);
+        var memory = new RequestMemory(schema);
         var operations = new Operations(
-                services, schema, new TokenWaits(settings.maxInFlightBytes(), timer), dataBudget, metrics);
-        var routes = new HttpRoutes(operations, () -> schema.get().json, services.admin(), metrics);
-        var grpcServices = new GrpcServices(operations, access, () -> schema.get().maxMessageBytes);
+                services, validator, memory, new TokenWaits(settings.maxInFlightBytes(), timer), dataBudget, metrics);
+        var routes = new HttpRoutes(operations, new JsonRequests(schema, validator), services.admin(), metrics);
+        var grpcServices = new GrpcServices(operations, access, memory.computeMaxMessageBytes());
         List<ServerServiceDefinition> definitions = grpcServices.createDefinitions();
         var negotiator = new SharedPortNegotiator(
                 settings.security().tls(),
@@ -110,18 +108,9 @@ public final class PublicServer implements AutoCloseable {
         var _ = timer.scheduleWithFixedDelay(access::pollFile, TOKEN_RELOAD_SECONDS, TOKEN_RELOAD_SECONDS, SECONDS);
     }
 
-    /** Starts a server whose schema does not change. */
-    public static PublicServer start(
-            FrontendSettings settings, Schema schema, PrometheusMeterRegistry metrics, NodeServices services) {
-        return start(settings, Suppliers.ofInstance(new RequestSchema(schema)), metrics, services);
-    }
-
     /** Binds the port and returns once it accepts connections. The services must already be callable. */
     public static PublicServer start(
-            FrontendSettings settings,
-            Supplier<RequestSchema> schema,
-            PrometheusMeterRegistry metrics,
-            NodeServices services) {
+            FrontendSettings settings, Schema schema, PrometheusMeterRegistry metrics, NodeServices services) {
         var publicServer = new PublicServer(settings, schema, metrics, services);
         try {
             publicServer.server.start();

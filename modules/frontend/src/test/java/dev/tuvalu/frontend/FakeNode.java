@@ -5,8 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.CheckStopResponse;
-import dev.tuvalu.api.v1.CheckpointPart;
-import dev.tuvalu.api.v1.CheckpointRequest;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.CreateCutRequest;
 import dev.tuvalu.api.v1.Cut;
@@ -90,11 +88,6 @@ public final class FakeNode implements AdminService, IngestService, ScoringServi
     @Override
     public CompletableFuture<SnapshotSteps> readSnapshotSteps(SnapshotStepsRequest request) {
         return recordRequest(request, SnapshotSteps.getDefaultInstance());
-    }
-
-    @Override
-    public CompletableFuture<CheckpointPart> readCheckpoint(CheckpointRequest request) {
-        return recordRequest(request, CheckpointPart.getDefaultInstance());
     }
 
     @Override
@@ -230,15 +223,5 @@ public final class FakeNode implements AdminService, IngestService, ScoringServi
         CompletableFuture<R> result = precondition.thenApply(_ -> response);
         requests.add(request);
         return result;
-    }
-
-    @Override
-    public boolean applySchema(String text) {
-        return true;
-    }
-
-    @Override
-    public boolean hasCurrentSchema() {
-        return isReady();
     }
 }

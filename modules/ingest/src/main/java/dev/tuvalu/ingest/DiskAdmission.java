@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * Refuses events while the storage nodes lack the space to train them. Only training frees the event log, and only a
  * checkpoint frees a delta log, so full disks would never empty. Space is therefore reserved for a new copy of every
- * checkpoint, and for the deltas of the backlog. Trained events are retained only in proportion to the space beyond that. Runs on the control loop; see journal/full-disk.md.
+ * checkpoint, and for the deltas of the backlog. Runs on the control loop; see journal/full-disk.md.
  */
 final class DiskAdmission {
     /** The deltas of an event can exceed its own size, which its training frees, by this multiple. */
@@ -33,7 +33,6 @@ final class DiskAdmission {
     private int nextCheckpointIndex;
     private boolean readingCheckpoint;
     private volatile String error = "";
-    private volatile long spareBytes = Long.MAX_VALUE;
 
     DiskAdmission(NodeContext context, Storage storage, LongSupplier estimateBacklogBytes) {
         this.loop = context.controlLoop();
@@ -53,11 +52,6 @@ final class DiskAdmission {
         return error;
     }
 
-    /** Returns the bytes of entries that fit before events are refused. Thread-safe. */
-    long getSpareBytes() {
-        return spareBytes;
-    }
-
     void updatePeriodically() {
         Optional<DiskBudget> budget = DiskBudget.fromStatus(ledgers.getStatus());
         error = budget.map(this::checkBudget).orElse("");
@@ -71,8 +65,7 @@ final class DiskAdmission {
         long totalCheckpointBytes = LongStream.of(checkpointBytes).sum();
         long backlogBytes = estimateBacklogBytes.getAsLong();
         long reservedBytes = totalCheckpointBytes + RESERVED_BYTES_PER_BACKLOG_BYTE * backlogBytes;
-        spareBytes = Math.max(0, budget.availableBytes() - reservedBytes);
-        if (spareBytes > 0) {
+        if (reservedBytes < budget.availableBytes()) {
             return "";
         }
         return ("The storage nodes are short of disk space: %s has freeBytes=%d and"

@@ -4,19 +4,12 @@ import static dev.tuvalu.core.runtime.LoopFutures.callOnLoop;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.MessageLite;
-import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.AddFingerprintsRequest;
-import dev.tuvalu.api.v1.AppendEventsRequest;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
-import dev.tuvalu.api.v1.EventEntries;
-import dev.tuvalu.api.v1.FingerprintPage;
 import dev.tuvalu.api.v1.PartitionStatus;
-import dev.tuvalu.api.v1.ReadEventsRequest;
-import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SourceList;
@@ -53,6 +46,7 @@ import dev.tuvalu.ingest.partition.Partition.Progress;
 import dev.tuvalu.ingest.partition.Partition.State;
 import dev.tuvalu.ingest.partition.PartitionContext;
 import dev.tuvalu.ingest.partition.PartitionLeader;
+import dev.tuvalu.ingest.partition.RepairGuard;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import dev.tuvalu.ingest.proto.ConfirmOffsetRequest;
@@ -130,15 +124,7 @@ public final class IngestNode implements IngestService {
         for (int index = 0; index < partitionCount; index++) {
             var partition = new Partition(
                     PartitionContext.create(
-                            index,
-                            context,
-                            cluster.getClock(),
-                            storage,
-                            settings,
-                            diskAdmission::getSpareBytes,
-                            deadlines,
-                            sequencer,
-                            metrics),
+                            index, context, cluster.getClock(), storage, settings, deadlines, sequencer, metrics),
                     cluster);
             partitions.add(partition);
             batchRouters.add(new LeaderRouter(partition.getLoop(), cluster, settings.requestTimeout()));
@@ -158,8 +144,7 @@ public final class IngestNode implements IngestService {
         transport.register(LeaderMethods.CONFIRM_OFFSET, this::confirmOffset);
         transport.register(LeaderMethods.GET_HEADS, this::readLocalHeads);
         transport.register(LeaderMethods.LIST_SOURCES, this::listLocalSources);
-        transport.register(LeaderMethods.READ_EVENTS, this::readLocalEvents);
-        transport.register(LeaderMethods.READ_FINGERPRINTS, this::readLocalFingerprints);
+
         transport.register(LeaderMethods.READ_STATE, this::readLocalState);
         transport.register(FingerprintEditor.READ_COPY, this::readLocalCopy);
         transport.registerStream(
@@ -202,12 +187,11 @@ public final class IngestNode implements IngestService {
                     .setDetail(
                             "Batches of fewer than 100 events are refused at the limit of ingest.max_fingerprints, until older ones leave ingest.retry_horizon");
         }
-        partitions.stream()
-                .flatMap(partition -> partition.findRefusal().stream())
-                .distinct()
-                .forEach(refusal -> report.addProblemsBuilder()
-                        .setCause(Problem.Cause.EVENTS_REFUSED)
-                        .setDetail(refusal));
+        if (partitions.stream().anyMatch(Partition::hasLostFingerprints)) {
+            report.addProblemsBuilder()
+                    .setCause(Problem.Cause.EVENTS_REFUSED)
+                    .setDetail(RepairGuard.LOST_FINGERPRINTS_MESSAGE);
+        }
         return report.setReady(isReady())
                 .addAllWriters(partitions.stream()
                         .filter(partition -> partition.getProgress().state() != State.UNASSIGNED)
@@ -306,36 +290,6 @@ public final class IngestNode implements IngestService {
     }
 
     @Override
-    public CompletableFuture<EventEntries> readEvents(ReadEventsRequest request) {
-        return callLeader(request.getPartition(), LeaderMethods.READ_EVENTS, request);
-    }
-
-    @Override
-    public CompletableFuture<TokenResponse> appendEvents(AppendEventsRequest request) {
-        String observedToken =
-                request.hasSource() ? request.getSource().getObservedToken() : request.getObservedToken();
-        cluster.requireTokenIssuer().parseOwnToken(observedToken, "observed_token");
-        hasReceivedEvents.set(true);
-        AppendBatchRequest encoded = deadlines.addDeadline(CopiedBatches.encodeEvents(context.schema(), request));
-        int index = selectPartition(encoded);
-        return routeBatch(SourceRequests.addObservedOffset(encoded, index, observedToken))
-                .thenApply(appended -> appended.getFenced()
-                        ? FENCED_RESPONSE
-                        : createResponse(Token.of(index, appended.getOffset()), appended));
-    }
-
-    @Override
-    public CompletableFuture<FingerprintPage> readFingerprints(ReadFingerprintsRequest request) {
-        return callLeader(request.getPartition(), LeaderMethods.READ_FINGERPRINTS, request);
-    }
-
-    @Override
-    public CompletableFuture<TokenResponse> addFingerprints(AddFingerprintsRequest request) {
-        return routeBatch(CopiedBatches.encodeFingerprints(request))
-                .thenApply(appended -> createResponse(Token.of(request.getPartition(), appended.getOffset())));
-    }
-
-    @Override
     public CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request) {
         return deadlines.startBeforeDeadline(request.getDeadlineUnixMs(), () -> saveSourceUpdate(request));
     }
@@ -366,10 +320,7 @@ public final class IngestNode implements IngestService {
         return callOnLoop(
                 context.controlLoop(),
                 barriers::requestBarrier,
-                barrier -> TokenResponse.newBuilder()
-                        .setToken(cluster.requireTokenIssuer()
-                                .encodeBarrier(Token.ofOffsets(Longs.toArray(barrier.getOffsetsList()))))
-                        .build());
+                barrier -> createResponse(Token.ofOffsets(Longs.toArray(barrier.getOffsetsList()))));
     }
 
     @Override
@@ -379,10 +330,7 @@ public final class IngestNode implements IngestService {
 
     private CompletableFuture<TokenResponse> saveDeletion(DeleteRowsRequest request) {
         return sequencer
-                .sendDeletion(
-                        request.getBatchId(),
-                        RowOperations.createDeletion(context.schema(), request),
-                        request.getOriginalUnixMs())
+                .sendDeletion(request.getBatchId(), RowOperations.createDeletion(context.schema(), request))
                 .thenApply(this::createResponse);
     }
 
@@ -416,9 +364,6 @@ public final class IngestNode implements IngestService {
                 .thenApply(response -> {
                     if (response.getExpired()) {
                         throw deadlines.createExpiryError();
-                    }
-                    if (response.hasRefusal()) {
-                        throw new TuvaluException(ErrorCode.UNAVAILABLE, response.getRefusal());
                     }
                     return response.getDuplicate() && attemptCount.get() > 1
                             ? response.toBuilder().setRetried(true).build()
@@ -536,16 +481,6 @@ public final class IngestNode implements IngestService {
                 partition.getLoop(),
                 () -> request.hasAtOffset() ? partition.listSourcesAt(request.getAtOffset()) : partition.listSources(),
                 Function.identity());
-    }
-
-    private CompletableFuture<EventEntries> readLocalEvents(ReadEventsRequest request) {
-        Partition partition = partitions.get(request.getPartition());
-        return callOnLoop(partition.getLoop(), () -> partition.readEntries(request.getOffset()), Function.identity());
-    }
-
-    private CompletableFuture<FingerprintPage> readLocalFingerprints(ReadFingerprintsRequest request) {
-        Partition partition = partitions.get(request.getPartition());
-        return callOnLoop(partition.getLoop(), () -> partition.readFingerprints(request), Function.identity());
     }
 
     private CompletableFuture<ReadStateResponse> readLocalState(ReadStateRequest request) {

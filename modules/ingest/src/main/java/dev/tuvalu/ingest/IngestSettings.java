@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.log.LogSettings;
 import java.time.Duration;
 
 /**
@@ -21,7 +20,6 @@ public record IngestSettings(
         long maxPartitionBacklogBytes,
         long maxPendingBytes,
         Duration requestTimeout,
-        Duration retention,
         int maxEntryEvents,
         int maxEntryIds) {
     private static final int MAX_ENTRY_EVENTS = 8000;
@@ -36,7 +34,6 @@ public record IngestSettings(
                 Math.ceilDiv(readSize(config, "ingest.max_backlog"), partitionCount),
                 readSize(config, "ingest.max_pending"),
                 readDuration(config, "ingest.request_timeout"),
-                LogSettings.readRetention(config),
                 Math.min(MAX_ENTRY_EVENTS, RequestLimits.fromSchema(schema).maxEvents()),
                 RequestLimits.fromSchema(schema).maxIds());
     }

@@ -1,9 +1,5 @@
 package dev.tuvalu.ingest;
 
-import dev.tuvalu.api.v1.EventEntries;
-import dev.tuvalu.api.v1.FingerprintPage;
-import dev.tuvalu.api.v1.ReadEventsRequest;
-import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
@@ -33,12 +29,6 @@ public final class LeaderMethods {
 
     public static final RpcMethod<ReadStateRequest, ReadStateResponse> READ_STATE = new RpcMethod<>(
             "ReadPartitionState", ReadStateRequest.parser(), ReadStateResponse.parser(), TrafficClass.BULK);
-
-    static final RpcMethod<ReadEventsRequest, EventEntries> READ_EVENTS =
-            new RpcMethod<>("ReadEvents", ReadEventsRequest.parser(), EventEntries.parser(), TrafficClass.BULK);
-
-    static final RpcMethod<ReadFingerprintsRequest, FingerprintPage> READ_FINGERPRINTS = new RpcMethod<>(
-            "ReadFingerprints", ReadFingerprintsRequest.parser(), FingerprintPage.parser(), TrafficClass.BULK);
 
     private LeaderMethods() {}
 }

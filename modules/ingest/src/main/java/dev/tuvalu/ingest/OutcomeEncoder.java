@@ -43,9 +43,6 @@ final class OutcomeEncoder {
         if (!Arrays.equals(omittedMasks, new byte[omittedMasks.length])) {
             batch.setOmittedLabels(UnsafeByteOperations.unsafeWrap(omittedMasks));
         }
-        if (schema.getObjectiveCount() > schema.biasCount()) {
-            batch.setObjectiveCount(schema.getObjectiveCount());
-        }
         batch.setLabels(UnsafeByteOperations.unsafeWrap(positiveMasks))
                 .setActionKinds(encodeActionKinds(schema, request))
                 .setWeights(encodeFloats(request.getWeightsCount(), request::getWeights))

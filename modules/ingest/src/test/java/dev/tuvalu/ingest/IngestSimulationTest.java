@@ -31,7 +31,7 @@ final class IngestSimulationTest {
     private static final String CONFIG = """
             cluster.partitions = %d
             ingest { checkpoint_interval = 700ms, request_timeout = 2s }
-            log { ledger_max_age = 1s, retention = 0s }
+            log.ledger_max_age = 1s
             """.formatted(PARTITION_COUNT);
 
     /** A batch, and the lowest offset of the tokens that acknowledged it. */

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -26,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * The records of a range of offsets.
  *
  * @param request has the events of the records that are neither invalid nor dropped
- * @param droppedCount the records that {@link DeletionFilter} omits
+ * @param droppedCount the records that name, outside a list, an ID that was deleted after them
  */
 record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidRecords, int droppedCount) {
     private static final byte[] EMPTY_VALUE = {};
@@ -41,7 +40,7 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
         DecodedRecords decodeRecords(SourceRange range, List<ConsumerRecord<byte[], byte[]>> records);
     }
 
-    /** {@code cachedTopology} may be older than the records, so only {@code fetchTopology} makes a record invalid or a field unknown. */
+    /** The actions of {@code cachedTopology} may be older than the records, so only those of {@code fetchTopology} make one invalid. */
     static DecodedRecords decodeRecords(
             Topology cachedTopology,
             Supplier<Topology> fetchTopology,
@@ -49,11 +48,9 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
             ConsumerSettings settings,
             SourceRange range,
             List<ConsumerRecord<byte[], byte[]>> records) {
-        var hasUnknownField = new AtomicBoolean();
-        JsonEventDecoder.Result result = decodeValues(cachedTopology, records, () -> hasUnknownField.setPlain(true));
-        Topology topology =
-                result.errors().isEmpty() && !hasUnknownField.getPlain() ? cachedTopology : fetchTopology.get();
-        if (!Schema.fromTopology(topology).equals(Schema.fromTopology(cachedTopology))) {
+        JsonEventDecoder.Result result = decodeValues(cachedTopology, records);
+        Topology topology = result.errors().isEmpty() ? cachedTopology : fetchTopology.get();
+        if (!topology.getActionLabelsMap().equals(cachedTopology.getActionLabelsMap())) {
             result = decodeValues(topology, records);
         }
         result.ignoredFields().forEach(path -> logIgnoredField(path, topology));
@@ -76,21 +73,15 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
                 ? result.events()
                 : decodeValues(topology, retained).events();
         return new DecodedRecords(
-                filter.removeDeletedIds(events, retained).setSource(range).build(),
+                filter.removeDeletedListIds(events, retained).setSource(range).build(),
                 invalid,
                 valid.size() - retained.size());
     }
 
     static JsonEventDecoder.Result decodeValues(Topology topology, List<ConsumerRecord<byte[], byte[]>> records) {
-        return decodeValues(topology, records, () -> {});
-    }
-
-    private static JsonEventDecoder.Result decodeValues(
-            Topology topology, List<ConsumerRecord<byte[], byte[]>> records, Runnable onUnknownField) {
         return new JsonEventDecoder(topology)
                 .decodeEvents(
-                        Lists.transform(records, record -> Objects.requireNonNullElse(record.value(), EMPTY_VALUE)),
-                        onUnknownField);
+                        Lists.transform(records, record -> Objects.requireNonNullElse(record.value(), EMPTY_VALUE)));
     }
 
     /** Logs each {@code path} once per process. */

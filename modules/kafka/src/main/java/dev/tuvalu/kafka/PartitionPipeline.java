@@ -1,6 +1,6 @@
 package dev.tuvalu.kafka;
 
-import dev.tuvalu.api.BatchLimits;
+import com.google.common.collect.Lists;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import java.util.ArrayDeque;
@@ -66,12 +66,11 @@ final class PartitionPipeline {
     }
 
     /** Submits what is buffered. Blocks while two batches are pending. */
-    void submitBatches(BatchLimits limits) {
-        for (var remaining = bufferedRecords; !remaining.isEmpty(); ) {
-            int count = limits.countBatchEvents(remaining, PartitionPipeline::boundIdCount);
-            var records = List.copyOf(remaining.subList(0, count));
-            remaining = remaining.subList(count, remaining.size());
-            submitBatch(records, remaining.isEmpty() ? readPosition : getPositionAfter(records));
+    void submitBatches(int maxBatchRecords) {
+        for (var records : Lists.partition(bufferedRecords, maxBatchRecords)) {
+            boolean isLast =
+                    records.getLast().offset() == bufferedRecords.getLast().offset();
+            submitBatch(List.copyOf(records), isLast ? readPosition : getPositionAfter(records));
         }
         bufferedRecords = new ArrayList<>();
         if (submittedOffset < readPosition.offset()) {
@@ -132,11 +131,6 @@ final class PartitionPipeline {
         latestResult = executor.submitBatch(range.build(), records, latestResult);
         pendingBatches.add(new Batch(end.offset(), latestResult));
         submittedOffset = end.offset();
-    }
-
-    /** A batch is cut before it is decoded. Each ID takes at least a digit and a separator. */
-    private static int boundIdCount(ConsumerRecord<byte[], byte[]> record) {
-        return record.value() == null ? 0 : record.value().length / 2;
     }
 
     private static OffsetAndMetadata getPositionAfter(List<ConsumerRecord<byte[], byte[]>> records) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
-import dev.tuvalu.api.BatchLimits;
 import dev.tuvalu.client.TuvaluClient;
 import java.time.Duration;
 import java.util.Collection;
@@ -91,7 +90,7 @@ final class PollLoop implements ConsumerRebalanceListener {
                 topic.checkId();
             }
             for (PartitionPipeline pipeline : pipelines.values()) {
-                pipeline.submitBatches(BatchLimits.fromTopology(client.getTopology()));
+                pipeline.submitBatches(client.getTopology().getMaxEvents());
                 pipeline.collectResults();
             }
             if (isSynchronizationDue) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.ImmutableMap;
 import com.typesafe.config.ConfigFactory;
-import dev.tuvalu.api.BatchLimits;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.SourceNames;
@@ -309,7 +308,7 @@ class PartitionPipelineTest {
                 records.forEach(record -> topicRecords.put(record.offset(), record));
                 pipeline.addRecords(records.subList(startOffset, endOffset), new OffsetAndMetadata(endOffset));
                 Throwable failure = catchThrowable(() -> {
-                    pipeline.submitBatches(BatchLimits.ofEvents(3));
+                    pipeline.submitBatches(3);
                     pipeline.submitEmptyBatch();
                     pipeline.awaitBatches(0);
                 });
@@ -531,7 +530,7 @@ class PartitionPipelineTest {
     private void submitRecords(long nextOffset, ConsumerRecord<byte[], byte[]>... records) {
         Stream.of(records).forEach(record -> topicRecords.put(record.offset(), record));
         pipeline.addRecords(List.of(records), new OffsetAndMetadata(nextOffset));
-        pipeline.submitBatches(BatchLimits.ofEvents(2));
+        pipeline.submitBatches(2);
         pipeline.collectResults();
     }
 

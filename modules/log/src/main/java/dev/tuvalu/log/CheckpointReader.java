@@ -2,7 +2,6 @@ package dev.tuvalu.log;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -71,19 +70,6 @@ public final class CheckpointReader {
                 .map(attachment -> new CheckpointReader(attachment, ledgers, futures).readNextChunk())
                 .orElseGet(() -> CompletableFuture.failedFuture(
                         new TuvaluException(ErrorCode.INTERNAL, "Corrupt checkpoint: it lacks the attachment " + key)));
-    }
-
-    /** Reads the next fragments of an attachment, or with the key 0 of the chunks, without any state. There are none at the end. */
-    public CompletableFuture<List<ByteString>> readFragmentsFrom(long attachmentKey, long firstFragment, int maxBytes) {
-        long entry = firstFragment;
-        for (CheckpointLedger ledger : checkpoint.getLedgersList()) {
-            long entryCount = ledger.getAttachmentKey() == attachmentKey ? ledger.getEntryCount() : 0;
-            if (entry < entryCount) {
-                return ledgers.read(ledger.getLedgerId(), entry, Ints.saturatedCast(entryCount - entry), maxBytes);
-            }
-            entry -= entryCount;
-        }
-        return CompletableFuture.completedFuture(List.of());
     }
 
     static Optional<CheckpointLedger> findAttachment(CheckpointMetadata checkpoint, long key) {

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The latest committed checkpoint of one shard: a sequence of opaque chunks and the range of versions at which they
- * were copied. The oldest version of the committed checkpoint never decreases, so the log may be truncated below it, or below the {@linkplain CheckpointLists retained ones}.
+ * were copied. The oldest version of the committed checkpoint never decreases, so the log may be truncated below it.
  */
 public final class CheckpointStore {
     static final String PATH_PREFIX = "/checkpoints/";
@@ -53,27 +53,6 @@ public final class CheckpointStore {
     /** Returns, linearizably, the committed checkpoint's metadata, or the default instance. */
     public CompletableFuture<CheckpointMetadata> readMetadata() {
         return futures.mapValue(cell.readLinearizable(), MetadataCell.Versioned::value);
-    }
-
-    /** Deletes the retained checkpoints that begin below {@code firstVersion}. A checkpoint that is being written then fails. */
-    public CompletableFuture<?> releaseCheckpoints(long firstVersion) {
-        return futures.chainStage(cell.readLinearizable(), stored -> {
-            CheckpointMetadata remaining = CheckpointLists.removeBelow(stored.value(), firstVersion);
-            return futures.mapValue(cell.compareAndSet(stored.version(), remaining), written -> {
-                CheckpointWriter.deleteRemovedLedgers(stored.value(), remaining, ledgers, futures);
-                return written;
-            });
-        });
-    }
-
-    /** Returns the latest checkpoint, retained or committed, that has no segment above {@code maxVersion}. */
-    public CompletableFuture<Optional<CheckpointReader>> readCheckpointBelow(long maxVersion) {
-        return futures.mapValue(
-                readMetadata(),
-                committed -> CheckpointLists.listCheckpoints(committed).reversed().stream()
-                        .filter(checkpoint -> checkpoint.getNewestVersion() <= maxVersion)
-                        .findFirst()
-                        .map(checkpoint -> new CheckpointReader(checkpoint, ledgers, futures)));
     }
 
     /** Replaces a checkpoint that is lost by one without chunks, whose {@code version} may be lower. */

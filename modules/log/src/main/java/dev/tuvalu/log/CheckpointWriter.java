@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +39,6 @@ public final class CheckpointWriter {
     private final List<Long> createdLedgerIds = new ArrayList<>();
     private CompletableFuture<?> lastOperation = CompletableFuture.completedFuture(true);
     private @Nullable FragmentLedger ledger;
-    private UnaryOperator<CheckpointMetadata> addRetained = UnaryOperator.identity();
-    private CheckpointMetadata committed = CheckpointMetadata.getDefaultInstance();
     private boolean retainsAttachments = true;
     private boolean finished;
     private boolean commitSent;
@@ -115,26 +112,8 @@ public final class CheckpointWriter {
         checkpoint.setOldestVersion(oldestVersion).setNewestVersion(newestVersion);
         enqueueOperation(this::closeLedger);
         enqueueOperation(this::storeMetadata);
-        futures.loop()
-                .onComplete(
-                        lastOperation,
-                        _ -> deleteRemovedLedgers(replaced.value(), committed, ledgers, futures),
-                        _ -> deleteUnlistedLedgers());
+        futures.loop().onComplete(lastOperation, _ -> deleteReplacedLedgers(), _ -> deleteUnlistedLedgers());
         return awaitOperations();
-    }
-
-    /**
-     * Makes the commit keep the replaced checkpoint and those that it retains, from {@code firstVersion} on. Only the oldest one that
-     * reaches {@code recentVersion} is kept.
-     */
-    public void retainReplaced(long firstVersion, long recentVersion) {
-        addRetained = next -> CheckpointLists.addRetained(
-                next, CheckpointLists.removeBelow(replaced.value(), firstVersion), recentVersion);
-    }
-
-    /** Requires a successful commit. */
-    public CheckpointMetadata getCommitted() {
-        return committed;
     }
 
     /** Deletes what was written. Has no effect after {@link #commit}. */
@@ -203,16 +182,15 @@ public final class CheckpointWriter {
                             .formatted(cell.path(), checkpoint.getOldestVersion(), committedOldestVersion));
         }
         commitSent = true;
-        committed = addRetained.apply(checkpoint.build());
-        return cell.compareAndSet(replaced.version(), committed);
+        return cell.compareAndSet(replaced.version(), checkpoint.build());
     }
 
-    static void deleteRemovedLedgers(
-            CheckpointMetadata before, CheckpointMetadata after, LedgerStore ledgers, LoopFutures futures) {
-        Sets.difference(
-                        ImmutableSet.copyOf(CheckpointLists.listLedgerIds(before)),
-                        ImmutableSet.copyOf(CheckpointLists.listLedgerIds(after)))
-                .forEach(ledgerId -> futures.ignoreOutcome(ledgers.delete(ledgerId)));
+    private void deleteReplacedLedgers() {
+        for (CheckpointLedger replacedLedger : Sets.difference(
+                ImmutableSet.copyOf(replaced.value().getLedgersList()),
+                ImmutableSet.copyOf(checkpoint.getLedgersList()))) {
+            futures.ignoreOutcome(ledgers.delete(replacedLedger.getLedgerId()));
+        }
     }
 
     private void deleteUnlistedLedgers() {

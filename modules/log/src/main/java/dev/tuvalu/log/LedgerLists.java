@@ -32,9 +32,9 @@ final class LedgerLists {
                         .sum();
     }
 
-    static LogMetadata addOpenLedger(LogMetadata metadata, OpenLedger ledger) {
+    static LogMetadata addOpenLedger(LogMetadata metadata, long ledgerId) {
         return metadata.toBuilder()
-                .addLedgers(ledger.describeAs(LogLedger.State.OPEN))
+                .addLedgers(LogLedger.newBuilder().setLedgerId(ledgerId))
                 .build();
     }
 
@@ -72,26 +72,6 @@ final class LedgerLists {
             count++;
         }
         return count;
-    }
-
-    /** Returns the start of the newest ledgers whose durations cover {@code retentionMillis}, as far as they fit the limits. */
-    static long findRetainedOffset(LogMetadata metadata, long retentionMillis, long maxBytes, int maxLedgerCount) {
-        long offset = getRecordedEnd(metadata);
-        long byteCount = 0;
-        long durationMillis = 0;
-        int ledgerCount = 0;
-        for (LogLedger ledger : metadata.getLedgersList().reversed()) {
-            byteCount += ledger.getByteCount();
-            if (byteCount > maxBytes || ++ledgerCount > maxLedgerCount) {
-                break;
-            }
-            offset -= ledger.getEntryCount();
-            durationMillis += ledger.getDurationMs();
-            if (durationMillis >= retentionMillis) {
-                break;
-            }
-        }
-        return offset;
     }
 
     static LogMetadata removeLeadingLedgers(LogMetadata metadata, int count) {

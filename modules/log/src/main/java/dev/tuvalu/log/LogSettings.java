@@ -13,14 +13,6 @@ public record LogSettings(long ledgerMaxBytes, Duration ledgerMaxAge, Duration o
         checkArgument(orphanDelay.isPositive(), "log.orphan_delay is %s; expected a positive time", orphanDelay);
     }
 
-    /** Returns for how long trained events and earlier states of the model are kept. */
-    public static Duration readRetention(Config config) {
-        Duration retention = config.getDuration("log.retention");
-        checkArgument(
-                !retention.isNegative(), "log.retention is %s; expected 0s or more", config.getString("log.retention"));
-        return retention;
-    }
-
     public static LogSettings fromConfig(Config config) {
         return new LogSettings(
                 config.getBytes("log.ledger_max_size"),

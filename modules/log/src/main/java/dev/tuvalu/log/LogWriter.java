@@ -42,9 +42,6 @@ public final class LogWriter {
     /** The same for a log whose every ledger is degraded. It is higher, so that a log at the first limit can still be repaired. */
     static final int MAX_LEDGERS_FOR_REPAIR_ROLLOVER = 2 * MAX_LEDGERS_FOR_AGE_ROLLOVER;
 
-    /** Below the limits of rollovers, so that a long retention stops none. */
-    private static final int MAX_RETAINED_LEDGERS = 900;
-
     private final MetadataCell<LogMetadata> cell;
     private final LedgerStore ledgers;
     private final LoopFutures futures;
@@ -112,23 +109,6 @@ public final class LogWriter {
         startMaintenance();
     }
 
-    /**
-     * Returns the offset up to which a truncation keeps the entries of the last {@code retention}, within about {@code maxBytes}. The time
-     * from a writer's last rollover until the next takeover does not count, and no wall clock is involved.
-     */
-    public long findRetainedOffset(Duration retention, long maxBytes) {
-        OpenLedger ledger = pipeline.getLedger();
-        // During a rollover, the list already has the duration of the writer's ledger.
-        boolean isLast = stored.value().getLedgersList().getLast().getLedgerId() == ledger.getLedgerId();
-        Duration remaining = retention.minusNanos(isLast ? loop.getNanos() - ledger.getCreatedAtNanos() : 0);
-        return LedgerLists.findRetainedOffset(stored.value(), remaining.toMillis(), maxBytes, MAX_RETAINED_LEDGERS);
-    }
-
-    /** The same for entries of any age. */
-    public long findRetainedOffset(long maxBytes) {
-        return LedgerLists.findRetainedOffset(stored.value(), Long.MAX_VALUE, maxBytes, MAX_RETAINED_LEDGERS);
-    }
-
     /** Estimates the committed bytes from {@code fromOffset}, to within the size of the ledgers involved. */
     public long getRetainedBytes(long fromOffset) {
         LogMetadata metadata = stored.value();
@@ -187,14 +167,13 @@ public final class LogWriter {
     private CompletableFuture<?> rollLedger() {
         var created = OpenLedger.create(ledgers, cell.createLabel(stored.version()), futures);
         var switched = futures.chainStage(created, nextLedger -> {
-            pipeline.getLedger().recordSuccessor(nextLedger);
             LogMetadata metadata = stored.value();
             metadata = LedgerLists.replaceLedger(
                     metadata,
                     metadata.getLedgersCount() - 1,
                     pipeline.getLedger().describeAs(LogLedger.State.OPEN));
             return futures.chainStage(
-                    storeMetadata(LedgerLists.addOpenLedger(metadata, nextLedger)),
+                    storeMetadata(LedgerLists.addOpenLedger(metadata, nextLedger.getLedgerId())),
                     _ -> pipeline.switchLedger(nextLedger));
         });
         return futures.chainStage(switched, this::closeLedger);

@@ -9,7 +9,6 @@ import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import dev.tuvalu.log.proto.LogLedger;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** A log's ledger that this process created, with the totals of its committed entries. */
 final class OpenLedger {
@@ -22,7 +21,6 @@ final class OpenLedger {
 
     private final LedgerWriter writer;
     private final long createdAtNanos;
-    private long durationNanos;
     private long entryCount;
     private long byteCount;
 
@@ -73,17 +71,12 @@ final class OpenLedger {
         byteCount += entryBytes;
     }
 
-    void recordSuccessor(OpenLedger nextLedger) {
-        durationNanos = nextLedger.createdAtNanos - createdAtNanos;
-    }
-
     LogLedger describeAs(LogLedger.State state) {
         return LogLedger.newBuilder()
                 .setLedgerId(getLedgerId())
                 .setState(state)
                 .setEntryCount(entryCount)
                 .setByteCount(byteCount)
-                .setDurationMs(TimeUnit.NANOSECONDS.toMillis(durationNanos))
                 .build();
     }
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Lists;
 import dev.tuvalu.core.storage.LedgerStore.LabeledLedger;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
+import dev.tuvalu.log.proto.CheckpointLedger;
 import dev.tuvalu.log.proto.CheckpointMetadata;
 import dev.tuvalu.log.proto.LogLedger;
 import dev.tuvalu.log.proto.LogMetadata;
@@ -37,6 +38,6 @@ public final class OrphanLedgerDetector {
         checkArgument(path.startsWith(CheckpointStore.PATH_PREFIX), "path=%s is neither a log nor a checkpoint", path);
         CheckpointMetadata checkpoint = MetadataCell.decodeMessage(
                 path, CheckpointMetadata.parser(), CheckpointMetadata::getFormatVersion, stored);
-        return CheckpointLists.listLedgerIds(checkpoint);
+        return Lists.transform(checkpoint.getLedgersList(), CheckpointLedger::getLedgerId);
     }
 }

@@ -40,7 +40,7 @@ record LoopbackNode(NodeContext context, Cluster cluster, Member member, ShardCo
         var memory = new TableMemory(new LocalDisk(dataDirectory, OptionalLong.of(Long.MAX_VALUE), loop).getDisk());
         var store = new ShardStore(context, memory, hasOptimizerState);
         StepServer.registerAcceptor(context.transport(), store::findCopy);
-        SegmentServer.registerHandler(context, store, () -> false);
+        SegmentServer.registerHandler(context, store);
         Member member = Member.newBuilder()
                 .setName(name)
                 .setAddress(transport.getAddress())

@@ -9,7 +9,6 @@ import dev.tuvalu.table.skip.SkipRetention;
 import dev.tuvalu.table.skip.SkipRule;
 import dev.tuvalu.table.skip.SkipStore;
 import dev.tuvalu.table.skip.SwipeList;
-import dev.tuvalu.table.skip.UpdatedRows;
 import java.lang.management.ManagementFactory;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -38,7 +37,7 @@ public final class SkipRecordBenchmark {
 
         void applyChanges(int shard, long version, SkipChanges changes) {
             nanos -= readCpuNanos();
-            stores[shard].applyChanges(version, version, changes, UpdatedRows.NONE, _ -> true);
+            stores[shard].applyChanges(version, version, changes, _ -> true);
             stores[shard].getDemotions().publishChanges();
             nanos += readCpuNanos();
         }
@@ -63,8 +62,8 @@ public final class SkipRecordBenchmark {
                 int shard = step % shardCount;
                 SwipeList swipes = drawSwipes(random, userCount / shardCount, ++version);
                 encodingNanos -= readCpuNanos();
-                SkipChanges changes = encoder.encodeSwipes(
-                        owners.stores[shard], swipes, UpdatedRows.NONE, version, SkipRetention.UNLIMITED);
+                SkipChanges changes =
+                        encoder.encodeSwipes(owners.stores[shard], swipes, version, SkipRetention.UNLIMITED);
                 encodingNanos += readCpuNanos();
                 owners.applyChanges(shard, version, changes);
                 standbys.applyChanges(shard, version, changes);

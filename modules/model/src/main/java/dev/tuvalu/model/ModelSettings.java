@@ -89,7 +89,7 @@ public record ModelSettings(
 
     /** Returns the first responsive ID feature of {@code side}, or -1. */
     public int findResponsiveFeature(Schema schema, Schema.Side side) {
-        return IntStream.range(0, schema.getFeatureCount())
+        return IntStream.range(0, features.size())
                 .filter(feature -> schema.getFeature(feature).side() == side
                         && !schema.getFeature(feature).isNumeric()
                         && features.get(feature).responsive())

@@ -20,24 +20,11 @@ import dev.tuvalu.model.math.VectorMath;
  * <p>A <i>group</i> is a range of parameters with a learning rate of its own: the hidden layer, an objective's output
  * weights, a global bias or a single scale. Groups are numbered in the order of their parameters.
  */
-public record ModelShape(
-        int featureCount, int dimension, int hiddenUnitCount, int objectiveCount, int requestFeatureCount) {
+public record ModelShape(int featureCount, int dimension, int hiddenUnitCount, int objectiveCount) {
     public static final int HIDDEN_GROUP = 0;
 
     public ModelShape(Schema schema, ModelSettings settings) {
-        this(schema.getFeatureCount(), schema.dimension(), settings.hiddenUnitCount(), schema.getObjectiveCount(), (int)
-                schema.features().stream()
-                        .filter(feature -> feature.side() == Schema.Side.REQUEST)
-                        .count());
-    }
-
-    /** Returns whether this shape has at least the features and the objectives of {@code other}, and equal layers. */
-    public boolean contains(ModelShape other) {
-        return dimension == other.dimension
-                && hiddenUnitCount == other.hiddenUnitCount
-                && objectiveCount >= other.objectiveCount
-                && requestFeatureCount >= other.requestFeatureCount
-                && featureCount - requestFeatureCount >= other.featureCount - other.requestFeatureCount;
+        this(schema.getFeatureCount(), schema.dimension(), settings.hiddenUnitCount(), schema.getObjectiveCount());
     }
 
     public int getPaddedDimension() {

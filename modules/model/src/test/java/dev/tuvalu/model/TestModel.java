@@ -31,7 +31,7 @@ public record TestModel(Schema schema, ModelSettings settings) {
     }
 
     /** Returns overrides that cover each arrangement of sides, each kind of feature, objectives, and dimensions around the vector lengths. */
-    public static Stream<String> listVariants() {
+    static Stream<String> listVariants() {
         return Stream.of(
                 "model.dimension = 16",
                 "model.dimension = 1",

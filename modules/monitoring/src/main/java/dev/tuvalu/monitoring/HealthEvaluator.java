@@ -198,7 +198,6 @@ final class HealthEvaluator {
             case DISK_LOW -> messages.put(HealthCause.DISK_LOW, detail);
             case LEDGERS_UNDER_REPLICATED -> messages.put(HealthCause.LEDGERS_UNDER_REPLICATED, detail);
             case RESTORE_INCOMPLETE -> messages.put(HealthCause.RESTORE_INCOMPLETE, detail);
-            case LABELS_CHANGED -> messages.put(HealthCause.LABELS_CHANGED, detail);
             case ROWS_EVICTED -> messages.put(HealthCause.ROWS_EVICTED, detail);
             case CHECKPOINTS_FAILING -> messages.put(HealthCause.CHECKPOINTS_FAILING, detailWithNodes);
             case EVENTS_REFUSED -> messages.put(HealthCause.EVENTS_REFUSED, detailWithNodes);

@@ -1,7 +1,6 @@
 package dev.tuvalu.monitoring;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.tuvalu.api.v1.ShardStatus;
 import dev.tuvalu.api.v1.StatusResponse;
@@ -14,7 +13,6 @@ import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.storage.StorageFindings;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -85,7 +83,6 @@ public final class ProblemDetector {
     private NodeReport checkNode(StatusResponse node) {
         Map<Problem.Cause, String> details = new EnumMap<>(Problem.Cause.class);
         checkCounters(details);
-        checkLabels(details);
         checkTables(node, details);
         checkDelays(node, details);
         checkStorage(node.getStorage(), details);
@@ -142,26 +139,6 @@ public final class ProblemDetector {
         }
     }
 
-    private void checkLabels(Map<Problem.Cause, String> details) {
-        var changes = new TreeSet<String>();
-        for (Gauge gauge : context.metrics().find("tuvalu.model.change.factor").gauges()) {
-            double factor = gauge.value();
-            if (factor != 1) {
-                changes.add(String.format(
-                        Locale.ROOT,
-                        "the %s of %s by a factor of %.2f",
-                        requireNonNull(gauge.getId().getTag("measure")).replace('_', ' '),
-                        requireNonNullElse(gauge.getId().getTag("objective"), "the events"),
-                        factor));
-            }
-        }
-        if (!changes.isEmpty()) {
-            details.put(
-                    Problem.Cause.LABELS_CHANGED,
-                    "Changed suddenly within the last 10 minutes: " + String.join("; ", changes));
-        }
-    }
-
     private void checkTables(StatusResponse node, Map<Problem.Cause, String> details) {
         Stream.concat(
                         Stream.of(node.getCapacityError()),
@@ -173,7 +150,7 @@ public final class ProblemDetector {
                 .anyMatch(copy -> copy.getRestoreIncomplete() && !CopyState.LAGGING.matches(copy))) {
             details.put(
                     Problem.Cause.RESTORE_INCOMPLETE,
-                    "A restore or a rollback has begun and has not finished, so the model is partly restored; if its command has ended, run it again");
+                    "A restore has begun and has not finished, so the model is partly restored; if its command has ended, run it again");
         }
         long maxShardRows = node.getShardsList().stream()
                 .mapToLong(ShardStatus::getRowCount)

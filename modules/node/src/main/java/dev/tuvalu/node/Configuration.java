@@ -6,7 +6,6 @@ import com.google.common.collect.ImmutableSet;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigParseOptions;
-import com.typesafe.config.ConfigSyntax;
 import com.typesafe.config.ConfigUtil;
 import com.typesafe.config.ConfigValue;
 import dev.tuvalu.core.data.ObjectiveKeys;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Configuration {
 
     private static final ImmutableSet<String> FEATURE_KEYS = ImmutableSet.<String>builder()
-            .add("enabled", "side", "type", "optional", "max_ids", "table", "id_type", "responsive", "trained_ids")
+            .add("side", "type", "optional", "max_ids", "table", "id_type", "responsive", "trained_ids")
             .addAll(TableKeys.NAMES)
             .build();
 
@@ -54,12 +53,6 @@ public final class Configuration {
                     .withFallback(supplied);
         }
         return supplied;
-    }
-
-    /** Parses the keys of a request as JSON, which has no includes or substitutions with which to read this node's files or environment. */
-    static Config parseText(String text) {
-        return ConfigFactory.parseString(
-                text, ConfigParseOptions.defaults().setSyntax(ConfigSyntax.JSON).setOriginDescription("the schema"));
     }
 
     /** Adds the defaults to the result of {@link #parseConfig}, and validates it like {@link #loadConfig}. */

@@ -3,23 +3,17 @@ package dev.tuvalu.node;
 import static dev.tuvalu.core.storage.StoredMessages.parseMessage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.BoolValue;
+import com.google.protobuf.Empty;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Release;
-import dev.tuvalu.controller.membership.AppliedSchemas;
-import dev.tuvalu.controller.membership.SharedSettings;
 import dev.tuvalu.core.cluster.ClusterVersions;
-import dev.tuvalu.core.proto.AppliedSchema;
-import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.VersionState;
 import dev.tuvalu.core.runtime.EventLoop;
-import dev.tuvalu.core.runtime.LiveConfig;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.core.storage.MetadataStore.VersionedValue;
-import dev.tuvalu.core.storage.StoredPlacement;
 import dev.tuvalu.node.proto.FixedSettings;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -35,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node out of a cluster whose stored data has another shape. The first coordinator stores the settings that are
- * fixed at creation, with a new cluster ID; every node compares its own with them before it starts its role, and adopts the applied schema.
+ * fixed at creation, with a new cluster ID; every node compares its own with them before it starts its role.
  */
 public final class FixedSettingsGuard {
     private static final Logger LOGGER = LoggerFactory.getLogger(FixedSettingsGuard.class);
@@ -43,14 +37,8 @@ public final class FixedSettingsGuard {
     private static final String PATH = "/settings";
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final int ATTEMPTS_PER_LOG_LINE = 100;
-
-    /** With true, the response has the stored schema instead of that of the coordinator's latest placement. */
-    private static final RpcMethod<BoolValue, FixedSettings> GET_FIXED_SETTINGS = new RpcMethod<>(
-            "GetFixedSettings", BoolValue.parser(), FixedSettings.parser(), RpcMethod.TrafficClass.CONTROL);
-
-    private interface SettingsReader {
-        CompletableFuture<FixedSettings> readSettings(int attempt, boolean needsStoredSchema);
-    }
+    private static final RpcMethod<Empty, FixedSettings> GET_FIXED_SETTINGS =
+            new RpcMethod<>("GetFixedSettings", Empty.parser(), FixedSettings.parser(), RpcMethod.TrafficClass.CONTROL);
 
     private FixedSettingsGuard() {}
 
@@ -70,21 +58,14 @@ public final class FixedSettingsGuard {
         CompletableFuture<FixedSettings> checked = joinedQuorum.thenCompose(_ -> checkSettings(
                 context,
                 ClusterVersions.OWN_RELEASE,
-                (_, needsStoredSchema) -> store.read(PATH)
-                        .thenComposeAsync(parseOrCreate, context.controlLoop())
-                        .thenCompose(settings -> addStoredSchema(settings, store, needsStoredSchema))));
+                attempt -> store.read(PATH).thenComposeAsync(parseOrCreate, context.controlLoop())));
         context.transport()
                 .register(
                         GET_FIXED_SETTINGS,
-                        needsStoredSchema -> checked.state() == Future.State.SUCCESS
-                                ? addStoredSchema(
-                                        addSchema(
-                                                checked.resultNow().toBuilder()
-                                                        .setVersions(versions.get())
-                                                        .build(),
-                                                context.liveConfig().getAppliedSchema()),
-                                        store,
-                                        needsStoredSchema.getValue())
+                        _ -> checked.state() == Future.State.SUCCESS
+                                ? checked.thenApply(settings -> settings.toBuilder()
+                                        .setVersions(versions.get())
+                                        .build())
                                 : CompletableFuture.failedFuture(new TuvaluException(
                                         ErrorCode.UNAVAILABLE,
                                         "%s waits for a quorum of the coordinators".formatted(context.name()))));
@@ -97,12 +78,7 @@ public final class FixedSettingsGuard {
         return checkSettings(
                 context,
                 release,
-                (attempt, needsStoredSchema) -> context.transport()
-                        .call(
-                                coordinators.get(attempt % coordinators.size()),
-                                GET_FIXED_SETTINGS,
-                                BoolValue.of(needsStoredSchema),
-                                Duration.ofMillis(500))
+                attempt -> fetchSettings(context, coordinators.get(attempt % coordinators.size()))
                         .whenComplete((_, error) -> {
                             if (error != null) {
                                 onFailedAttempt.accept(EventLoop.unwrapFailure(error));
@@ -110,18 +86,9 @@ public final class FixedSettingsGuard {
                         }));
     }
 
-    private static CompletableFuture<FixedSettings> addStoredSchema(
-            FixedSettings settings, MetadataStore store, boolean isNeeded) {
-        return !isNeeded
-                ? completedFuture(settings)
-                : store.readLinearizable(StoredPlacement.PATH)
-                        .thenApply(stored -> addSchema(settings, StoredPlacement.decodeAppliedSchema(stored.value())));
-    }
-
-    private static FixedSettings addSchema(FixedSettings settings, AppliedSchema schema) {
-        return schema.getVersion() > settings.getAppliedSchema().getVersion()
-                ? settings.toBuilder().setAppliedSchema(schema).build()
-                : settings;
+    private static CompletableFuture<FixedSettings> fetchSettings(NodeContext context, String coordinator) {
+        return context.transport()
+                .call(coordinator, GET_FIXED_SETTINGS, Empty.getDefaultInstance(), Duration.ofMillis(500));
     }
 
     private static CompletableFuture<FixedSettings> createSettings(NodeContext context, MetadataStore store) {
@@ -136,30 +103,13 @@ public final class FixedSettingsGuard {
                 .thenApply(_ -> settings);
     }
 
-    /** A coordinator may be behind, so only the stored schema can refuse a node. */
     private static CompletableFuture<FixedSettings> checkSettings(
-            NodeContext context, Release release, SettingsReader reader) {
-        return admitNode(context, release, attempt -> reader.readSettings(attempt, false))
-                .exceptionallyCompose(error -> EventLoop.unwrapFailure(error) instanceof IllegalArgumentException
-                        ? admitNode(context, release, attempt -> reader.readSettings(attempt, true))
-                        : CompletableFuture.failedFuture(error));
-    }
-
-    private static CompletableFuture<FixedSettings> admitNode(
             NodeContext context, Release release, IntFunction<CompletableFuture<FixedSettings>> readSettings) {
         var stored = new CompletableFuture<FixedSettings>();
         readUntilSuccess(context.controlLoop(), readSettings, 0, stored);
         return stored.thenApply(settings -> {
             ClusterVersions.checkSupport(release, settings.getVersions());
-            LiveConfig config = context.liveConfig();
-            StoredSchema.checkConfig(settings, config.getOwnConfig());
-            if (settings.hasAppliedSchema()) {
-                AppliedSchemas.updateConfig(
-                        config,
-                        Role.ROLE_UNSPECIFIED,
-                        SharedSettings.listValues(config.getOwnConfig()),
-                        settings.getAppliedSchema());
-            }
+            StoredSchema.checkConfig(settings, context.config());
             return settings;
         });
     }

@@ -3,13 +3,10 @@ package dev.tuvalu.node;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import com.typesafe.config.ConfigException;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.CheckStopResponse;
-import dev.tuvalu.api.v1.CheckpointPart;
-import dev.tuvalu.api.v1.CheckpointRequest;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.CreateCutRequest;
 import dev.tuvalu.api.v1.Cut;
@@ -35,25 +32,21 @@ import dev.tuvalu.core.cluster.UpgradeStatuses;
 import dev.tuvalu.core.cluster.Zones;
 import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.core.proto.AppliedSchema;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.ingest.operation.OperationValidator;
-import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.monitoring.HealthMonitor;
 import dev.tuvalu.monitoring.OverviewCollector;
 import dev.tuvalu.monitoring.StopCheck;
 import dev.tuvalu.shard.ShardExport;
-import dev.tuvalu.shard.ShardReadView;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.SnapshotSource;
+import dev.tuvalu.shard.SnapshotStepSource;
 import dev.tuvalu.trainer.TrainerNode;
 import dev.tuvalu.trainer.owner.CutCoordinator;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -175,25 +168,19 @@ record NodeAdmin(
 
     @Override
     public CompletableFuture<SnapshotSteps> readSnapshotSteps(SnapshotStepsRequest request) {
-        return requireTrainer().getHistorySource().readSteps(request);
-    }
-
-    @Override
-    public CompletableFuture<CheckpointPart> readCheckpoint(CheckpointRequest request) {
-        return requireTrainer().getHistorySource().readCheckpoint(request);
+        return SnapshotStepSource.readSteps(cluster, requireTrainer().getStore(), request);
     }
 
     @Override
     public CompletableFuture<Cut> createCut(CreateCutRequest request) {
         requireTrainer();
-        return new CutCoordinator(context, cluster).createCut(request);
+        return new CutCoordinator(context, cluster)
+                .createCut(cluster.requireTokenIssuer().parseOwnToken(request.getMinToken(), "min_token"));
     }
 
     @Override
     public CompletableFuture<RestoreRowsResponse> restoreRows(RestoreRowsRequest request) {
-        // The width of the rows is known only once the node has joined.
-        cluster.requireTokenIssuer();
-        OperationValidator.validateRestoredRows(context.schema(), context.config(), request);
+        OperationValidator.validateRestoredRows(context.schema(), request);
         return requireTrainer().getLogServer().restoreRows(request);
     }
 
@@ -235,35 +222,6 @@ record NodeAdmin(
             membership.requestVersion(version);
         }
         return upgrade;
-    }
-
-    @Override
-    public boolean applySchema(String text) {
-        Map<String, String> clusterValues =
-                cluster.requireView().getPlacement().getRecord().getSettingsMap();
-        // The version is read first, so that a proposal from an outdated configuration is outdated too.
-        int version = context.liveConfig().getAppliedSchema().getVersion();
-        Optional<AppliedSchema> change;
-        try {
-            change = new SchemaChange(context.config(), clusterValues, Configuration.parseText(text))
-                    .computeSchema(version);
-        } catch (IllegalArgumentException | ConfigException error) {
-            throw new TuvaluException(ErrorCode.INVALID_ARGUMENT, String.valueOf(error.getMessage()), error);
-        }
-        change.ifPresent(membership::requestSchema);
-        return change.isEmpty() && hasCurrentNetwork();
-    }
-
-    @Override
-    public boolean hasCurrentSchema() {
-        return membership.hasCurrentSchema();
-    }
-
-    private boolean hasCurrentNetwork() {
-        Schema schema = context.schema();
-        ShardReadView dense = store == null ? null : store.findReadView(schema.getDenseShard());
-        DenseNetwork network = dense == null ? null : dense.network();
-        return network == null || network.hasSchema(schema);
     }
 
     /** A replica keeps a moved shard briefly, for the peers that have not received the new placement. */

@@ -1,11 +1,9 @@
 package dev.tuvalu.node;
 
 import com.google.common.base.Throwables;
-import com.google.common.primitives.Ints;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.MonitoringAddress;
-import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -16,7 +14,6 @@ import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.frontend.FrontendSettings;
 import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.frontend.PublicServer;
-import dev.tuvalu.frontend.operation.RequestSchema;
 import dev.tuvalu.log.OrphanLedgerDetector;
 import dev.tuvalu.node.disk.LocalDisk;
 import dev.tuvalu.node.disk.PeakFileSampler;
@@ -43,10 +40,6 @@ import java.util.stream.IntStream;
 /** Runs one node in this process, on real threads, sockets and disks. */
 public final class NodeRuntime implements AutoCloseable {
     private static final int MAX_DATA_LOOPS = 16;
-
-    /** Each further loop is woken separately at every tick: 16 took a tenth more of a trainer's CPU time. See journal/step-cost.md. */
-    private static final int MAX_SHARD_LOOPS = 8;
-
     private static final int MAX_TRANSPORT_THREADS = 4;
 
     private final Config config;
@@ -124,18 +117,14 @@ public final class NodeRuntime implements AutoCloseable {
         coordinator.ifPresent(server -> QuorumWaits.registerHandlers(transport, server));
         PrometheusMeterRegistry metrics = NodeMonitoring.createMetrics(resources);
         transport.bindTo(metrics);
-        var liveConfig = new LiveConfig(config);
-        int loopCount = Math.min(coreCount, MAX_DATA_LOOPS);
-        // A trainer gives each copy its own loop, within two per core and MAX_SHARD_LOOPS.
-        int shardLoopCount = settings.role() == Role.TRAINER
-                ? Ints.min(liveConfig.getSchema().shardCount() + 1, 2 * loopCount, MAX_SHARD_LOOPS)
-                : 0;
+        List<EventLoop> dataLoops = IntStream.range(0, Math.min(coreCount, MAX_DATA_LOOPS))
+                .<EventLoop>mapToObj(index -> resources.addResource(new ThreadEventLoop("data-" + index)))
+                .toList();
         var context = new NodeContext(
                 settings.name(),
-                liveConfig,
+                new LiveConfig(config),
                 resources.addResource(new ThreadEventLoop("control")),
-                createDataLoops(0, loopCount),
-                createDataLoops(loopCount, loopCount / 2 + shardLoopCount),
+                dataLoops,
                 transport,
                 metrics);
         var assembler = new RoleAssembler(
@@ -168,11 +157,7 @@ public final class NodeRuntime implements AutoCloseable {
         };
         resources.addResource(QuorumWaitMonitor.start(assembler, transport, settings.coordinators()));
         var frontend = FrontendSettings.fromConfig(config, settings.listenHost(), settings.getPublicPort());
-        resources.addResource(PublicServer.start(
-                frontend,
-                context.liveConfig().followConfig(current -> new RequestSchema(Schema.fromConfig(current))),
-                metrics,
-                services));
+        resources.addResource(PublicServer.start(frontend, context.schema(), metrics, services));
         // Resources close in reverse order, so the node still serves while it leaves.
         resources.addResource(() -> assembler.leaveCluster().join());
         return assembler.getStarted();
@@ -207,12 +192,6 @@ public final class NodeRuntime implements AutoCloseable {
         NodeServices services = assembler.startIngest(storage, isWarm::get);
         var _ = warmUp.compileBatchPath(services.admin()).whenComplete((_, _) -> isWarm.set(true));
         return services;
-    }
-
-    private List<EventLoop> createDataLoops(int fromIndex, int toIndex) {
-        return IntStream.range(fromIndex, toIndex)
-                .<EventLoop>mapToObj(index -> resources.addResource(new ThreadEventLoop("data-" + index)))
-                .toList();
     }
 
     private NodeServices startTrainer(RoleAssembler assembler, Storage storage, NodeContext context, WarmUp warmUp) {

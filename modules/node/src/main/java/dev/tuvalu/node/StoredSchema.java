@@ -40,27 +40,23 @@ public final class StoredSchema {
             .addAll(ModelSettings.FIXED_KEYS)
             .build();
 
-    public static final ImmutableList<String> LIST_KEYS = ImmutableList.of("model.features", "model.objectives");
-    public static final String BIAS_COUNT_KEY = "model.bias_count";
-    static final String UNSET = "unset";
+    private static final String UNSET = "unset";
     private static final Splitter LIST_SPLITTER =
             Splitter.on(CharMatcher.anyOf("[,]")).omitEmptyStrings();
 
     private StoredSchema() {}
 
-    /** Returns the values of {@code config} that no node's file can change once a cluster has been created, by key. */
+    /** Returns the values of {@code config} that cannot change once a cluster has been created, by key. */
     public static SortedMap<String, String> listFixedValues(Config config) {
-        // A changed list is reported before the values that changed with it.
-        var values = new TreeMap<String, String>(
-                Comparator.comparing((String key) -> key.startsWith("features.") || key.equals(BIAS_COUNT_KEY))
-                        .thenComparing(key -> key));
+        // A changed list of features is reported before the IDs that changed with it.
+        var values = new TreeMap<String, String>(Comparator.comparing((String key) -> key.startsWith("features."))
+                .thenComparing(key -> key));
         for (String key : FIXED_KEYS) {
             values.put(
                     key,
                     config.getValue(key).render(ConfigRenderOptions.concise()).replace("\"", ""));
         }
         Schema schema = Schema.fromConfig(config);
-        values.put(BIAS_COUNT_KEY, Integer.toString(schema.biasCount()));
         for (String objective : schema.objectives()) {
             values.put(
                     ObjectiveKeys.formatKey(objective, ObjectiveKeys.MAX_VALUE),
@@ -90,31 +86,9 @@ public final class StoredSchema {
         return values;
     }
 
-    /** Throws {@link IllegalArgumentException} with the first key whose value in {@code config} is not the cluster's. The
-     * lists of features and objectives may be those from before any schema change. */
+    /** Throws {@link IllegalArgumentException} with the first key whose value in {@code config} is not the stored one. */
     static void checkConfig(FixedSettings stored, Config config) {
         Map<String, String> storedValues = readValues(stored);
-        Map<String, String> appliedValues = stored.getAppliedSchema().getFixedValuesMap();
-        appliedValues.forEach(storedValues::putIfAbsent);
-        for (String key : LIST_KEYS) {
-            List<String> names = config.getStringList(key);
-            List<String> createdNames = LIST_SPLITTER.splitToList(storedValues.getOrDefault(key, ""));
-            List<String> currentNames =
-                    appliedValues.containsKey(key) ? LIST_SPLITTER.splitToList(appliedValues.get(key)) : createdNames;
-            checkArgument(
-                    !isPrefix(currentNames, names) || names.equals(currentNames),
-                    "%s is %s, but the cluster was created with %s%s. To append to it, start the node without the additions, and run \"tuvalu schema --apply\"",
-                    key,
-                    formatList(names),
-                    formatList(createdNames),
-                    currentNames.equals(createdNames) ? "" : " and now has " + formatList(currentNames));
-            if (isPrefix(createdNames, names) && isPrefix(names, currentNames)) {
-                storedValues.put(key, formatList(names));
-            }
-        }
-        if (config.getInt(BIAS_COUNT_KEY) == 0 && !appliedValues.isEmpty()) {
-            storedValues.remove(BIAS_COUNT_KEY);
-        }
         listFixedValues(config)
                 .forEach((key, value) -> checkArgument(
                         value.equals(storedValues.getOrDefault(key, value)),
@@ -122,14 +96,6 @@ public final class StoredSchema {
                         key,
                         value,
                         storedValues.get(key)));
-    }
-
-    public static boolean isPrefix(List<String> prefix, List<String> names) {
-        return prefix.size() <= names.size() && prefix.equals(names.subList(0, prefix.size()));
-    }
-
-    private static String formatList(List<String> names) {
-        return "[" + String.join(",", names) + "]";
     }
 
     private static Map<String, String> readValues(FixedSettings stored) {
@@ -145,13 +111,6 @@ public final class StoredSchema {
         for (String objective : LIST_SPLITTER.split(values.getOrDefault("model.objectives", ""))) {
             values.putIfAbsent(ObjectiveKeys.formatKey(objective, ObjectiveKeys.MAX_VALUE), UNSET);
         }
-        values.putIfAbsent(
-                BIAS_COUNT_KEY,
-                Integer.toString(Math.max(
-                        1,
-                        LIST_SPLITTER
-                                .splitToList(values.getOrDefault("model.objectives", ""))
-                                .size())));
         if (version == 1) {
             values.put("model.objectives", "[]");
             for (String name : names) {

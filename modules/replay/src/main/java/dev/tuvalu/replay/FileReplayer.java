@@ -124,22 +124,20 @@ public final class FileReplayer {
         }
     }
 
-    /** The offsets may be those of a run from before the last features or objectives were appended. */
+    /** A restored snapshot may hold the offsets of a replay into a cluster that lacked the last features. */
     private static ReplayIdentity selectIdentity(SortedEvents history, String replayId, ReplayCluster cluster)
             throws IOException {
         int maxFeatureCount = history.getSchema().features().size();
-        int maxObjectiveCount = history.getSchema().objectives().size();
-        ReplayIdentity current = ReplayIdentity.computeIdentity(history, replayId, maxFeatureCount, maxObjectiveCount);
+        ReplayIdentity current = ReplayIdentity.computeIdentity(history, replayId, maxFeatureCount);
         List<String> names = cluster.listSources().getSourcesList().stream()
                 .map(Source::getName)
                 .toList();
         for (int featureCount = maxFeatureCount; featureCount > 0; featureCount--) {
             String prefix = ReplayIdentity.formatPrefix(current.endOffset(), featureCount);
-            boolean hasPrefix = names.stream().anyMatch(name -> name.startsWith(prefix));
-            for (int objectiveCount = maxObjectiveCount; hasPrefix && objectiveCount >= 0; objectiveCount--) {
-                ReplayIdentity candidate = featureCount == maxFeatureCount && objectiveCount == maxObjectiveCount
+            if (names.stream().anyMatch(name -> name.startsWith(prefix))) {
+                ReplayIdentity candidate = featureCount == maxFeatureCount
                         ? current
-                        : ReplayIdentity.computeIdentity(history, replayId, featureCount, objectiveCount);
+                        : ReplayIdentity.computeIdentity(history, replayId, featureCount);
                 if (candidate.sourceNames().stream().anyMatch(names::contains)) {
                     return candidate;
                 }

@@ -7,7 +7,6 @@ import dev.tuvalu.api.ReplayGap;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.dataset.Event;
-import dev.tuvalu.dataset.OutcomeDetails;
 import dev.tuvalu.dataset.sort.SortedEvents;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -41,9 +40,8 @@ record ReplayIdentity(
     /** Stripes with consecutive routing hashes modulo this number divide evenly among any divisor of it as partitions. */
     private static final int ROUTING_MODULUS = 3 * 5 * 7 * 16;
 
-    /** Makes one pass. It ignores the features from {@code featureCount} on and the objectives from {@code objectiveCount} on, as a cluster without them would. */
-    static ReplayIdentity computeIdentity(SortedEvents history, String replayId, int featureCount, int objectiveCount)
-            throws IOException {
+    /** Makes one pass. It ignores the features from {@code featureCount} on, as a cluster without them would. */
+    static ReplayIdentity computeIdentity(SortedEvents history, String replayId, int featureCount) throws IOException {
         List<Topology.Feature> features = history.getSchema().features().subList(0, featureCount);
         int userFeature = IntStream.range(0, featureCount)
                 .filter(index -> features.get(index).getRequestSide()
@@ -51,7 +49,7 @@ record ReplayIdentity(
                         && features.get(index).getMaxIds() == 0)
                 .findFirst()
                 .orElse(-1);
-        var rows = new RowHasher(history, features, userFeature, objectiveCount);
+        var rows = new RowHasher(history, features, userFeature);
         history.forEachRow("Hashing", rows::addRow);
         long endOffset = FIRST_OFFSET + rows.rowCount;
         String prefix = formatPrefix(endOffset, featureCount) + rows.computeHash(replayId) + "/";
@@ -97,15 +95,13 @@ record ReplayIdentity(
         private final List<Topology.Feature> features;
         private final int[] featuresByName;
         private final int userFeature;
-        private final int objectiveCount;
         private final Hasher order = Hashing.murmur3_128().newHasher();
         private long lowSum;
         private long highSum;
         private long rowCount;
         private long firstTimestampMillis = Long.MIN_VALUE;
 
-        RowHasher(SortedEvents history, List<Topology.Feature> features, int userFeature, int objectiveCount) {
-            this.objectiveCount = objectiveCount;
+        RowHasher(SortedEvents history, List<Topology.Feature> features, int userFeature) {
             this.history = history;
             this.features = features;
             this.userFeature = userFeature;
@@ -147,22 +143,21 @@ record ReplayIdentity(
                 }
             }
             Event.Outcome outcome = row.getOutcome();
-            int mask = (1 << objectiveCount) - 1;
-            if (outcome.hasAction() || (outcome.omittedMask() & mask) == mask) {
+            if (outcome.hasAction()) {
                 hasher.putInt(outcome.actionHash());
             } else {
-                hasher.putInt(outcome.positiveMask() & mask).putInt(outcome.omittedMask() & mask);
+                hasher.putInt(outcome.positiveMask()).putInt(outcome.omittedMask());
             }
             if (outcome.skip() != null) {
                 hasher.putBoolean(outcome.skip());
             }
-            OutcomeDetails details = outcome.details().limitObjectives(objectiveCount);
-            if (!details.isEmpty()) {
-                for (ImmutableDoubleArray values : List.of(details.labels(), details.weights())) {
+            if (!outcome.details().isEmpty()) {
+                for (ImmutableDoubleArray values :
+                        List.of(outcome.details().labels(), outcome.details().weights())) {
                     hasher.putInt(values.length());
                     values.forEach(hasher::putDouble);
                 }
-                hasher.putBoolean(details.late());
+                hasher.putBoolean(outcome.details().late());
             }
             return hasher.putFloat(outcome.weight()).hash().asBytes();
         }

@@ -86,10 +86,7 @@ final class StripeSender {
             while (start < entries.size() && entries.get(start).offset() < sourceOffset) {
                 start++;
             }
-            List<Entry> candidates = entries.subList(start, Math.min(entries.size(), start + MAX_BATCH_EVENTS));
-            int end = start
-                    + schema.batchLimits()
-                            .countBatchEvents(candidates, entry -> entry.event().getIds().length);
+            int end = Math.min(entries.size(), start + Math.min(MAX_BATCH_EVENTS, schema.maxEvents()));
             sendBatch(
                     entries.subList(start, end),
                     end < entries.size() ? entries.get(end).offset() : endOffset);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ImmutableSortedMap;
-import dev.tuvalu.api.BatchLimits;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.SourceNames;
@@ -55,7 +54,6 @@ class FileReplayerTest {
 
     private final FakeCluster cluster = new FakeCluster();
     private List<String> features = List.of("user");
-    private List<String> objectives = List.of();
     private ImmutableSortedMap<String, Boolean> actions = ACTIONS;
     private InputOptions inputOptions = InputOptions.DEFAULTS;
     private int maxBatchEvents = 500;
@@ -536,24 +534,6 @@ class FileReplayerTest {
         assertThat(replayTexts(older).savedCount()).isEqualTo(2);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2})
-    void resumesAfterObjectivesWereAppended(int earlierCount) throws IOException {
-        List<String> endings = List.of(",skip,1,0,0.5,", ",skip,,,1,3", ",like,0.25,1,,", ",skip,,1,0,2", ",like,,,,");
-        String text = formatRows(
-                "user,action,finish,share,comment,weight_comment",
-                EVENT_COUNT,
-                user -> user + endings.get((int) user % endings.size()));
-        List<String> names = List.of("finish", "share", "comment");
-        objectives = names.subList(0, earlierCount);
-        interruptReplay(10_000, text);
-        objectives = names;
-
-        replayTexts(text);
-
-        assertEachUserWasSavedOnce();
-    }
-
     private void runBeforeFirstBatch(boolean hasEvents, Consumer<SendEventsRequest> action) {
         cluster.beforeBatch = batch -> {
             if ((EventOutcomes.countEvents(batch) > 0) == hasEvents) {
@@ -600,9 +580,9 @@ class FileReplayerTest {
                                 .build())
                         .toList(),
                 actions,
-                objectives,
+                List.of(),
                 Map.of(),
-                BatchLimits.ofEvents(maxBatchEvents));
+                maxBatchEvents);
         return SortedEvents.loadFiles(files, schema, inputOptions);
     }
 

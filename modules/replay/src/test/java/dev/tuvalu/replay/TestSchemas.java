@@ -2,7 +2,6 @@ package dev.tuvalu.replay;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.typesafe.config.ConfigFactory;
-import dev.tuvalu.api.BatchLimits;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.Schema;
@@ -22,7 +21,7 @@ final class TestSchemas {
                 actionLabels,
                 List.of(),
                 Map.of(),
-                BatchLimits.ofEvents(Limits.MAX_EVENTS));
+                Limits.MAX_EVENTS);
     }
 
     static EventSchema parseSchema(String overrides) {

@@ -8,7 +8,6 @@ import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
-import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.data.Schema;
 import java.util.List;
 import java.util.Optional;
@@ -40,10 +39,9 @@ record ColumnValidator(Schema schema) {
     }
 
     /** Checks the fields {@code feature}, {@code ids} and {@code string_ids} of a request that names rows. */
-    void validateRowIds(String featureName, int integerCount, List<String> stringIds, RequestLimits limits) {
+    void validateRowIds(String featureName, int integerCount, List<String> stringIds, int limit) {
         validateStringIds(resolveFeature(featureName, "feature"), integerCount, stringIds);
-        RequestValidator.validateCount(
-                "ids", integerCount + stringIds.size(), limits.getMaxRowIds(!stringIds.isEmpty()));
+        RequestValidator.validateCount("ids", integerCount + stringIds.size(), limit);
     }
 
     /** Checks that a column has one value per element, such as an "event" or a "candidate". */
@@ -146,7 +144,7 @@ record ColumnValidator(Schema schema) {
     private int resolveFeature(String name, String fieldName) {
         int feature = schema.findFeature(name);
         if (feature < 0) {
-            throw new UnknownNameException(
+            throw createInvalidArgument(
                     fieldName,
                     quoteValue(name) + " is not one of " + Lists.transform(schema.features(), Schema.Feature::name));
         }

@@ -39,19 +39,13 @@ public final class JsonEventDecoder {
     }
 
     public Result decodeEvents(List<byte[]> documents) {
-        return decodeEvents(documents, () -> {});
-    }
-
-    /** Runs {@code onUnknownField} for each ignored field, which a later schema may have. */
-    public Result decodeEvents(List<byte[]> documents, Runnable onUnknownField) {
         var errors = new TreeMap<Integer, String>();
         var validDocuments = new ArrayList<byte[]>(documents.size());
         var ignoredFields = new TreeSet<String>();
-
         JsonEvents events = createEvents();
         for (int index = 0; index < documents.size(); index++) {
             try {
-                readDocument(documents.get(index), events, ignoredFields, onUnknownField);
+                readDocument(documents.get(index), events, ignoredFields);
                 validDocuments.add(documents.get(index));
             } catch (IOException | TuvaluException error) {
                 errors.put(index, String.valueOf(error.getMessage()));
@@ -70,8 +64,7 @@ public final class JsonEventDecoder {
         return new JsonEvents(schema, fieldNames, validator);
     }
 
-    private static void readDocument(
-            byte[] document, JsonEvents events, Set<String> ignoredFields, Runnable onUnknownField) throws IOException {
+    private static void readDocument(byte[] document, JsonEvents events, Set<String> ignoredFields) throws IOException {
         JsonReader.decodeBody(
                 new ByteArrayInputStream(document),
                 reader -> {
@@ -79,7 +72,6 @@ public final class JsonEventDecoder {
                     return events;
                 },
                 path -> {
-                    onUnknownField.run();
                     if (ignoredFields.size() < MAX_IGNORED_FIELDS
                             && (path.startsWith("labels.")
                                     || path.startsWith("weights.")

@@ -11,7 +11,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import dev.tuvalu.api.LabelColumns;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.StringIds;
@@ -110,7 +109,6 @@ public final class JsonReader {
 
     private static JsonFactory createFactory() {
         return JsonFactory.builder()
-                .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
                 .streamReadConstraints(StreamReadConstraints.builder()
                         .maxStringLength(MAX_STRING_LENGTH)
                         .build())
@@ -137,7 +135,7 @@ public final class JsonReader {
                     parser.skipChildren();
                     continue;
                 }
-                throw new UnknownNameException(getPath(), "unknown field; the fields are " + fields.names);
+                throw createInvalidArgument(getPath(), "unknown field; the fields are " + fields.names);
             }
             if (fields.isPresent[field]) {
                 throw createInvalidArgument(getPath(), "the field is repeated");

@@ -47,7 +47,6 @@ public final class JsonRequests {
                         "min_token",
                         "max_wait_ms",
                         "allow_stale",
-                        "require_dense",
                         "include_predictions",
                         "objective_weights",
                         "top_k",
@@ -90,7 +89,6 @@ public final class JsonRequests {
                 case "min_token" -> request.setMinToken(reader.readString());
                 case "max_wait_ms" -> request.setMaxWaitMs(reader.readInteger(Limits.MAX_WAIT_MILLIS));
                 case "allow_stale" -> request.setAllowStale(reader.readBoolean());
-                case "require_dense" -> request.setRequireDense(reader.readBoolean());
                 case "include_predictions" -> request.setIncludePredictions(reader.readBoolean());
                 case "objective_weights" -> readObjectiveWeights(reader, request);
                 case "top_k" -> request.setTopK(reader.readInteger(Integer.MAX_VALUE));

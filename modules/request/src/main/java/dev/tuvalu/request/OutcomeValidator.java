@@ -89,7 +89,7 @@ record OutcomeValidator(Schema schema, Optional<Set<String>> actionNames) {
     private void validateLabels(LabelColumn labels, boolean[] hasLabel) {
         String objective = labels.getObjective();
         if (!schema.objectives().contains(objective)) {
-            throw new UnknownNameException(
+            throw createInvalidArgument(
                     "labels",
                     quoteValue(objective) + " is not one of model.objectives, which is " + schema.objectives());
         }

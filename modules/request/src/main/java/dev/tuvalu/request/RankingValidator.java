@@ -36,7 +36,7 @@ final class RankingValidator {
         boolean hasWeight = false;
         for (Map.Entry<String, Float> entry : weights.entrySet()) {
             if (!schema.objectives().contains(entry.getKey())) {
-                throw new UnknownNameException(
+                throw createInvalidArgument(
                         "objective_weights",
                         quoteValue(entry.getKey()) + " is not one of model.objectives, which is "
                                 + schema.objectives());

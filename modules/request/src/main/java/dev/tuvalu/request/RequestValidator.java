@@ -4,21 +4,15 @@ import static dev.tuvalu.api.ErrorMessages.createInvalidArgument;
 import static dev.tuvalu.api.ErrorMessages.createTooLarge;
 
 import dev.tuvalu.api.EventOutcomes;
-import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.StringIds;
 import dev.tuvalu.api.Token;
-import dev.tuvalu.api.v1.AddFingerprintsRequest;
-import dev.tuvalu.api.v1.AppendEventsRequest;
-import dev.tuvalu.api.v1.CheckpointRequest;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.ExportShardRequest;
-import dev.tuvalu.api.v1.ReadEventsRequest;
-import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.api.v1.RejectedRecord;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -38,9 +32,6 @@ import java.util.Set;
 public final class RequestValidator {
     /** A sender of this former field of {@code SourceRange} relies on it, so it must not be ignored. */
     private static final int EXCLUDED_OFFSETS_FIELD_NUMBER = 6;
-
-    /** In the year 2248. A time in a smaller unit exceeds it. */
-    private static final long MAX_UNIX_MILLIS = 1L << 43;
 
     private final Schema schema;
     private final RequestLimits limits;
@@ -128,14 +119,15 @@ public final class RequestValidator {
     }
 
     public void validateRows(RowsRequest request) {
-        columnValidator.validateRowIds(request.getFeature(), request.getIdsCount(), request.getStringIdsList(), limits);
+        columnValidator.validateRowIds(
+                request.getFeature(), request.getIdsCount(), request.getStringIdsList(), limits.maxRowIds());
         validateWait(request.getMinToken(), request.getMaxWaitMs());
     }
 
     public void validateDeletion(DeleteRowsRequest request) {
-        validateRange("original_unix_ms", request.getOriginalUnixMs(), MAX_UNIX_MILLIS);
         validateBatchId(request.getBatchId());
-        columnValidator.validateRowIds(request.getFeature(), request.getIdsCount(), request.getStringIdsList(), limits);
+        columnValidator.validateRowIds(
+                request.getFeature(), request.getIdsCount(), request.getStringIdsList(), limits.maxRowIds());
     }
 
     public void validateSnapshotPart(SnapshotPartRequest request) {
@@ -148,44 +140,6 @@ public final class RequestValidator {
         validateRange("shard", Integer.toUnsignedLong(request.getShard()), schema.getDenseShard());
         validateRange("after_version", request.getAfterVersion(), Long.MAX_VALUE);
         validateRange("max_bytes", Integer.toUnsignedLong(request.getMaxBytes()), Limits.MAX_OPERATION_BYTES);
-    }
-
-    public void validateEventRead(ReadEventsRequest request) {
-        validatePartition(request.getPartition());
-        validateRange("offset", request.getOffset(), Long.MAX_VALUE);
-    }
-
-    public void validateEventAppend(AppendEventsRequest request) {
-        if (request.hasSource()) {
-            validateSource(request.getSource(), /* eventCount= */ 0);
-        }
-        validateTokenSyntax(request.getObservedToken(), "observed_token");
-        validateRange("batch", request.getBatch().size(), RequestLimits.MAX_ENTRY_STEP_BYTES);
-    }
-
-    public void validateFingerprintRead(ReadFingerprintsRequest request) {
-        validatePartition(request.getPartition());
-        validateRange("first_segment", Integer.toUnsignedLong(request.getFirstSegment()), Integer.MAX_VALUE);
-    }
-
-    public void validateFingerprints(AddFingerprintsRequest request) {
-        validatePartition(request.getPartition());
-        int sizeBytes = request.getFingerprints().size();
-        validateCount("fingerprints", sizeBytes / Fingerprint.SIZE_BYTES, Limits.MAX_ADDED_FINGERPRINTS);
-        if (sizeBytes % Fingerprint.SIZE_BYTES != 0) {
-            throw createInvalidArgument(
-                    "fingerprints",
-                    "has %d bytes; expected a multiple of %d".formatted(sizeBytes, Fingerprint.SIZE_BYTES));
-        }
-    }
-
-    private void validatePartition(int partition) {
-        validateRange("partition", Integer.toUnsignedLong(partition), schema.partitionCount() - 1);
-    }
-
-    public void validateCheckpoint(CheckpointRequest request) {
-        validateRange("shard", Integer.toUnsignedLong(request.getShard()), schema.getDenseShard());
-        validateRange("first_fragment", request.getFirstFragment(), Long.MAX_VALUE);
     }
 
     public void validateDigest(DigestRequest request) {

@@ -76,7 +76,7 @@ public final class ReplicaNode {
 
     public void start() {
         StepServer.registerAcceptor(context.transport(), store::findCopy);
-        SegmentServer.registerHandler(context, store, () -> false);
+        SegmentServer.registerHandler(context, store);
         registerGauge("tuvalu.serving.lag", "every committed step", FreshnessProof::lagProvedNanos);
         registerGauge("tuvalu.serving.age", "every acknowledged event", FreshnessProof::ageProvedNanos);
         cluster.addListener(this::applyPlacement);

@@ -6,7 +6,6 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.ScoringService;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.model.ranking.Ranker;
 import dev.tuvalu.model.row.RowIndexes;
 import dev.tuvalu.model.skip.SkipFeatures;
@@ -23,14 +22,13 @@ import java.util.function.Supplier;
 
 /** Scores candidates on a replica. */
 public final class ReplicaService implements ScoringService {
-    /** A request uses one instance from its beginning to its end, although the configuration may change meanwhile. */
-    private record Model(Schema schema, ModelSettings settings) {}
-
     /** One thread's reusable buffers. A reference to the service would keep a stopped node in memory as long as the thread. */
-    private record Scratch(Model model, SkipFeatures skipFeatures, Ranker ranker, RequestKeyCollector keyCollector) {}
+    private record Scratch(
+            ModelSettings settings, SkipFeatures skipFeatures, Ranker ranker, RequestKeyCollector keyCollector) {}
 
     private final NodeContext context;
-    private final Supplier<Model> currentModel;
+    private final Schema schema;
+    private final Supplier<ModelSettings> modelSettings;
     private final ShardReader reader;
     private final RowReadPool pool;
     private final Counter staleResponses;
@@ -40,11 +38,11 @@ public final class ReplicaService implements ScoringService {
 
     ReplicaService(NodeContext context, ShardReader reader) {
         this.context = context;
-        this.currentModel = context.liveConfig()
-                .followConfig(config -> new Model(Schema.fromConfig(config), ModelSettings.fromConfig(config)));
+        this.schema = context.schema();
+        this.modelSettings = context.liveConfig().followConfig(ModelSettings::fromConfig);
         this.reader = reader;
-        this.pool = new RowReadPool();
-        this.scratches = ThreadLocal.withInitial(() -> createScratch(currentModel.get()));
+        this.pool = new RowReadPool(schema);
+        this.scratches = ThreadLocal.withInitial(() -> createScratch(modelSettings.get()));
         this.staleResponses = Counter.builder("tuvalu.serving.stale.responses")
                 .description("Scoring responses that were flagged as stale")
                 .register(context.metrics());
@@ -54,55 +52,46 @@ public final class ReplicaService implements ScoringService {
     public CompletableFuture<ScoreResponse> scoreCandidates(ScoreRequest request) {
         ReadOptions options = reader.parseOptions(
                 request.getMinToken(), request.hasMaxWaitMs() ? request.getMaxWaitMs() : null, request.getAllowStale());
-        Model model = currentModel.get();
-        RowRead read = pool.acquireRead(model.schema);
-        Scratch scratch = getScratch(model);
+        RowRead read = pool.acquireRead();
+        Scratch scratch = getScratch();
         RowIndexes rowIndexes = read.getRowIndexes();
-        int candidateCount = model.schema.countCandidates(request);
+        int candidateCount = schema.countCandidates(request);
         scratch.keyCollector.collectKeys(request, candidateCount, read.getKeys(), rowIndexes);
-        read.begin(request.getRequireDense() ? options.withDenseRequired() : options, true, context.getNanos());
+        read.begin(options, true, context.getNanos());
         SkipFeatures skipFeatures = scratch.skipFeatures;
         int user = skipFeatures.findUser(rowIndexes, 0);
         if (user >= 0) {
             read.requestDemotions(read.getKeys().getHash(user));
         }
         return reader.readRows(read, () -> {
-            ScoreResponse response = buildScores(getScratch(model), request, candidateCount, read);
+            var reaction = new SkipReaction(skipFeatures, read.getKeys(), rowIndexes, user, read.getDemotions());
+            ScoreResponse response = buildScores(request, candidateCount, read, reaction);
             pool.releaseRead(read);
             return response;
         });
     }
 
-    /** Returns this thread's buffers for {@code model}. */
-    @SuppressWarnings("ReferenceEquality") // There is one instance per configuration.
-    private Scratch getScratch(Model model) {
-        if (scratches.get().model != model) {
-            scratches.set(createScratch(model));
+    /** Returns this thread's buffers for the current settings. */
+    private Scratch getScratch() {
+        ModelSettings settings = modelSettings.get();
+        if (!scratches.get().settings.equals(settings)) {
+            scratches.set(createScratch(settings));
         }
         return scratches.get();
     }
 
-    private static Scratch createScratch(Model model) {
+    private Scratch createScratch(ModelSettings settings) {
         return new Scratch(
-                model,
-                new SkipFeatures(model.schema, model.settings),
-                new Ranker(model.schema, model.settings),
-                new RequestKeyCollector(model.schema));
+                settings,
+                new SkipFeatures(schema, settings),
+                new Ranker(schema, settings),
+                new RequestKeyCollector(schema));
     }
 
-    private ScoreResponse buildScores(Scratch scratch, ScoreRequest request, int candidateCount, RowRead read) {
-        Schema schema = scratch.model.schema;
-        DenseNetwork network = read.getNetwork(scratch.model.settings);
-        RowIndexes rowIndexes = read.getRowIndexes();
-        rowIndexes.omitFeatures(network.getDisabledFeatures(), candidateCount);
-        var reaction = new SkipReaction(
-                scratch.skipFeatures,
-                read.getKeys(),
-                rowIndexes,
-                scratch.skipFeatures.findUser(rowIndexes, 0),
-                read.getDemotions());
-        ScoreResponse.Builder response =
-                scratch.ranker.rankCandidates(request, candidateCount, network, read.getRows(), reaction);
+    private ScoreResponse buildScores(ScoreRequest request, int candidateCount, RowRead read, SkipReaction reaction) {
+        Scratch scratch = getScratch();
+        ScoreResponse.Builder response = scratch.ranker.rankCandidates(
+                request, candidateCount, read.getNetwork(scratch.settings), read.getRows(), reaction);
         boolean isStale = reader.isStale(read);
         if (isStale) {
             staleResponses.increment();

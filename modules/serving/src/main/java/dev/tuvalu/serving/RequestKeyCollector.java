@@ -72,18 +72,12 @@ final class RequestKeyCollector {
         if (!feature.hasVariableIdCount()) {
             return null;
         }
-        int idCount = IdColumns.countIds(column);
         if (feature.side() == Schema.Side.REQUEST) {
-            return new int[] {0, idCount};
-        }
-        if (column.getIdCountsCount() == 0 && idCount > 0) {
-            return null;
+            return new int[] {0, IdColumns.countIds(column)};
         }
         var starts = new int[candidateCount + 1];
-        int end = 0;
-        for (int candidate = 0; candidate < column.getIdCountsCount(); candidate++) {
-            end += column.getIdCounts(candidate);
-            starts[candidate + 1] = end;
+        for (int candidate = 0; candidate < candidateCount; candidate++) {
+            starts[candidate + 1] = starts[candidate] + IdColumns.getIdCount(column, candidate);
         }
         return starts;
     }

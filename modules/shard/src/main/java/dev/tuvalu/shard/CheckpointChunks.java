@@ -3,22 +3,15 @@ package dev.tuvalu.shard;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
-import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.core.proto.DormantImage;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.log.CheckpointReader;
 import dev.tuvalu.log.CheckpointWriter;
 import dev.tuvalu.shard.proto.SegmentChunk;
-import dev.tuvalu.table.ShardTable;
-import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.dormant.DormantImages;
-import dev.tuvalu.table.dormant.DormantReplay;
 import dev.tuvalu.table.dormant.DormantTier;
-import dev.tuvalu.table.memory.TableMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -111,37 +104,7 @@ public final class CheckpointChunks {
 
     /** An attachment is the rows of the chunk's bases, one after another. */
     public SegmentChunk splitRows(SegmentChunk chunk, ByteString rows) {
-        return splitRows(
-                chunk, rows, requireNonNull(copy.getDormantTier()).getShape().getRowBytes());
-    }
-
-    /** Converts a sparse shard's chunk, whose segments have at least {@code minVersion}, for a {@link ShardReplay}. */
-    public static SnapshotPart convertChunk(
-            SegmentChunk chunk, ByteString attachment, TableLayout layout, long minVersion) {
-        ListMultimap<Integer, DormantImage> imagesBySegment = Multimaps.index(
-                splitRows(chunk, attachment, layout.getRowShape().getRowBytes()).getDormantList(),
-                DormantImage::getSegment);
-        var part = SnapshotPart.newBuilder().setVersion(minVersion).addAllSegments(chunk.getSegmentsList());
-        for (int index = 0; index < chunk.getSegmentsCount(); index++) {
-            part.addDormantRows(DormantReplay.mergeImages(
-                    layout.getRowShape(), imagesBySegment.get(chunk.getFirstSegment() + index)));
-        }
-        return part.build();
-    }
-
-    /** Returns the only chunk of a sparse shard at version 0. */
-    public static SegmentChunk createEmptyChunk(TableLayout layout) {
-        try (var memory = new TableMemory();
-                ShardTable table = ShardTable.createEmpty(layout, memory)) {
-            var chunk = SegmentChunk.newBuilder();
-            for (int segment = 0; segment < layout.segmentCount(); segment++) {
-                chunk.addSegments(table.exportSegment(segment, /* withOptimizerState= */ true));
-            }
-            return chunk.build();
-        }
-    }
-
-    private static SegmentChunk splitRows(SegmentChunk chunk, ByteString rows, int rowBytes) {
+        int rowBytes = requireNonNull(copy.getDormantTier()).getShape().getRowBytes();
         SegmentChunk.Builder complete = chunk.toBuilder();
         int offset = 0;
         for (DormantImage.Builder image : complete.getDormantBuilderList()) {

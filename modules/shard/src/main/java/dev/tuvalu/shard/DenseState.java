@@ -50,12 +50,6 @@ public final class DenseState implements ShardState {
                 .build();
     }
 
-    /** Returns the model of a checkpoint's segment. */
-    public static DenseModel createModel(ByteString segmentBytes) {
-        DenseSegment segment = parseMessage("dense segment", DenseSegment.parser(), segmentBytes);
-        return createModel(segment.getNetwork(), segment.getTrainingState());
-    }
-
     public DenseTrainingState getTrainingState() {
         return parseMessage("dense training state", DenseTrainingState.parser(), trainingState);
     }

@@ -1,7 +1,6 @@
 package dev.tuvalu.shard;
 
 import com.google.protobuf.ByteString;
-import dev.tuvalu.api.Token;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.table.ShardTable;
 import java.util.List;
@@ -24,8 +23,4 @@ public record ShardReadView(
         @Nullable ShardTable table,
         @Nullable DenseNetwork network,
         ByteString encodedNetwork,
-        boolean hasIncompleteRestore) {
-    public boolean reflectsToken(Token token) {
-        return token.isCoveredBy(token.isDenseRequired() ? watermarks : tokenOffsets);
-    }
-}
+        boolean hasIncompleteRestore) {}

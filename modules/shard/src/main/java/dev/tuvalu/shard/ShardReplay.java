@@ -6,7 +6,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.api.v1.RowOperation;
-import dev.tuvalu.api.v1.RowValues;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.core.data.KeyRanges;
 import dev.tuvalu.core.data.RowOperations;
@@ -83,33 +82,18 @@ public final class ShardReplay implements AutoCloseable {
     /** Passes on operations whose ranges cover the parts. Requires that the last step has {@code version} and {@code clockMillis}. */
     public void readOperations(long version, long clockMillis, Consumer<RowOperation> consumer) {
         for (int segment = range.getFirstSegment(); segment < range.getEndSegment(); segment++) {
-            checkVersion(segment, version);
+            checkState(
+                    table.getSegmentVersion(segment) == version,
+                    "Segment %s is at version %s; expected %s",
+                    segment,
+                    table.getSegmentVersion(segment),
+                    version);
         }
         new RangeReader(table, dormant::buildRows, clockMillis)
                 .readRanges(
                         range.build(),
                         RowOperations.computeTargetRowCount(table.getLayout().dimension() + 1),
                         consumer);
-    }
-
-    /** Returns the rows of a segment that is at {@code version}, with their idle times at {@code clockMillis}. */
-    public RowValues readRows(int segment, long version, long clockMillis) {
-        checkVersion(segment, version);
-        return new RangeReader(table, dormant::buildRows, clockMillis)
-                .readRange(range.clone()
-                        .setFirstSegment(segment)
-                        .setEndSegment(segment + 1)
-                        .build())
-                .getWrittenRows();
-    }
-
-    private void checkVersion(int segment, long version) {
-        checkState(
-                table.getSegmentVersion(segment) == version,
-                "Segment %s is at version %s; expected %s",
-                segment,
-                table.getSegmentVersion(segment),
-                version);
     }
 
     @Override

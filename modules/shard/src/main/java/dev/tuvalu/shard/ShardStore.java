@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,9 +40,7 @@ public final class ShardStore {
     private static final int SIZE_STEPS_PER_DOUBLING = 32;
 
     private final NodeContext context;
-    /** Follows the configuration, because a node learns the width of the rows only when it joins.  */
-    private final Supplier<ShardStateFactory> stateFactory;
-
+    private final ShardStateFactory stateFactory;
     private final long windowBytesPerShard;
     private final long denseWindowBytes;
     private final MemoryGuard.NodeBudget budget;
@@ -58,17 +55,16 @@ public final class ShardStore {
     public ShardStore(NodeContext context, TableMemory memory, boolean hasOptimizerState, int activeRowLimit) {
         Schema schema = context.schema();
         var settings = ShardSettings.fromConfig(context.config());
-        Supplier<ModelSettings> modelSettings = context.liveConfig().followConfig(ModelSettings::fromConfig);
+        var modelSettings = ModelSettings.fromConfig(context.config());
         var tableSettings = TableSettings.fromConfig(context.config());
-
+        var layout = tableSettings.createLayout(schema, hasOptimizerState);
         this.context = context;
-        this.stateFactory = context.liveConfig()
-                .followConfig(config -> new ShardStateFactory(
-                        schema.getDenseShard(),
-                        tableSettings.createLayout(Schema.fromConfig(config), hasOptimizerState),
-                        activeRowLimit,
-                        memory,
-                        encoded -> DenseNetwork.decodeAnySize(context.schema(), modelSettings.get(), encoded)));
+        this.stateFactory = new ShardStateFactory(
+                schema.getDenseShard(),
+                layout,
+                activeRowLimit,
+                memory,
+                encoded -> DenseNetwork.decode(schema, modelSettings, encoded));
         this.windowBytesPerShard = Math.max(1, settings.windowBytes() / schema.shardCount());
         // The dense window comes on top of the setting, and would double it in a cluster of one shard.
         this.denseWindowBytes = Math.clamp(settings.windowBytes() / 8, 1, windowBytesPerShard);
@@ -94,7 +90,7 @@ public final class ShardStore {
     }
 
     public boolean hasOptimizerState() {
-        return stateFactory.get().hasOptimizerState();
+        return stateFactory.hasOptimizerState();
     }
 
     /** Adds an unset copy on the least used shard loop. */
@@ -102,7 +98,7 @@ public final class ShardStore {
         EventLoop loop = LoopBalancer.selectLoop(
                 context.getShardLoops(), streamCopies().map(ShardCopy::getLoop).toList());
         long windowBytes = shard == context.schema().getDenseShard() ? denseWindowBytes : windowBytesPerShard;
-        var copy = new ShardCopy(shard, loop, stateFactory.get(), windowBytes, budget);
+        var copy = new ShardCopy(shard, loop, stateFactory, windowBytes, budget);
         copies.set(shard, copy);
         return copy;
     }
@@ -141,16 +137,16 @@ public final class ShardStore {
                 .setHasDormantRows(countDormantRows() > 0)
                 .setReplicaShardBytes(findMaxShardBytes(ShardTable::getReplicaSizeBytes))
                 .setTrainerRowBytes(
-                        stateFactory.get().hasOptimizerState() ? findMaxShardBytes(ShardTable::getRowMemoryBytes) : 0)
+                        stateFactory.hasOptimizerState() ? findMaxShardBytes(ShardTable::getRowMemoryBytes) : 0)
                 .setTrainerShardBytes(
-                        stateFactory.get().hasOptimizerState() ? findMaxShardBytes(ShardTable::getSizeBytes) : 0)
+                        stateFactory.hasOptimizerState() ? findMaxShardBytes(ShardTable::getSizeBytes) : 0)
                 .build();
     }
 
     /** Returns the status of every copy; {@code completeStatus} adds the fields that depend on the node's role. */
     public StatusResponse.Builder buildStatus(BiConsumer<Integer, ShardStatus.Builder> completeStatus) {
         var status = StatusResponse.newBuilder()
-                .setTableBytes(budget.memory().getUsedBytes())
+                .setTableBytes(stateFactory.memory().getUsedBytes())
                 .setMaxTableBytes(budget.limitBytes());
         streamCopies().forEach(copy -> {
             var shardStatus = ShardStatus.newBuilder()
@@ -166,14 +162,9 @@ public final class ShardStore {
                         .setRestoreIncomplete(readView.hasIncompleteRestore())
                         .addAllEventCounts(readView.eventCounts())
                         .setLagMs(TimeUnit.NANOSECONDS.toMillis(context.getNanos() - readView.publishedNanos()));
-                while (hasOptimizerState()
-                        && readView.table() != null
-                        && shardStatus.getEventCountsCount() < context.schema().getFeatureCount()) {
-                    shardStatus.addEventCounts(0);
-                }
             }
             completeStatus.accept(copy.getShard(), shardStatus);
-            if (copy.getShard() == context.schema().getDenseShard()) {
+            if (copy.getShard() == stateFactory.denseShard()) {
                 status.setDense(shardStatus);
             } else {
                 if (copy.getActiveRowLimit() != ShardTable.ALL_ROWS) {

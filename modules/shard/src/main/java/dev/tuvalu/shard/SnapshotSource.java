@@ -2,7 +2,6 @@ package dev.tuvalu.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigRenderOptions;
@@ -197,7 +196,7 @@ public final class SnapshotSource {
         Schema schema = Schema.fromConfig(config);
         for (int feature = 0; feature < schema.features().size(); feature++) {
             if (schema.usesOtherTable(feature)) {
-                for (String key : Sets.union(TableKeys.NAMES, Set.of("id_type"))) {
+                for (String key : TableKeys.NAMES) {
                     modelConfig = modelConfig.withoutPath(ConfigUtil.joinPath(
                             "features", schema.getFeature(feature).name(), key));
                 }

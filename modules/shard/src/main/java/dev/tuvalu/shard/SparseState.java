@@ -97,11 +97,9 @@ public final class SparseState implements ShardState {
 
     @Override
     public List<Long> listEventCounts() {
-        int featureCount = table.getLayout().featureCount();
-        while (featureCount > 0 && table.getEventCount(featureCount - 1) == 0) {
-            featureCount--;
-        }
-        return IntStream.range(0, featureCount).mapToObj(table::getEventCount).toList();
+        return IntStream.range(0, table.getLayout().featureCount())
+                .mapToObj(table::getEventCount)
+                .toList();
     }
 
     @Override

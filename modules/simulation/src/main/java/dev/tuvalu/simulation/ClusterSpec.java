@@ -21,12 +21,6 @@ public record ClusterSpec(int ingestCount, int trainerCount, int replicaCount, i
 
     /** Draws a cluster whose limits are often low enough for a short run to reach them. */
     public static ClusterSpec drawSpec(RandomGenerator random) {
-        // The short retentions expire several times during a run's faults.
-        return drawSpecWithDefaultRetention(random)
-                .withOverrides(drawOverride(random, "log.retention", "0s", "0s", "1s", "4s", "15m"));
-    }
-
-    private static ClusterSpec drawSpecWithDefaultRetention(RandomGenerator random) {
         var spec = new ClusterSpec(
                 random.nextInt(2, 4),
                 random.nextInt(2, 4),

@@ -125,12 +125,11 @@ final class Observer {
     void observeScores(SimulatedNode node, long requestNanos, ScoreRequest request, ScoreResponse response) {
         Map<Integer, Long> versions = convertVersions(response.getVersions());
         versions.put(history.getSchema().getDenseShard(), response.getDenseVersion());
-        Token minToken = Token.parse(request.getMinToken(), "min_token");
         var read = new ObservedRead(
                 node.getName(),
                 requestNanos,
                 versions,
-                request.getRequireDense() ? minToken.withDenseRequired() : minToken,
+                Token.parse(request.getMinToken(), "min_token"),
                 response.getTokenReflected(),
                 request.getAllowStale(),
                 response.getStale(),

@@ -21,20 +21,15 @@ import java.util.stream.Stream;
 public final class Requests {
     private static final int CANDIDATE_COUNT = 4;
 
+    private final Schema schema;
     private final int idCount;
     private final RandomGenerator random;
-    private Schema schema;
     private int batchCount;
 
     Requests(Schema schema, int idCount, RandomGenerator random) {
         this.idCount = idCount;
         this.schema = schema;
         this.random = random;
-    }
-
-    /** Makes later requests use the fields of {@code newSchema}. */
-    void setSchema(Schema newSchema) {
-        schema = newSchema;
     }
 
     /** Creates a new batch with one event per ID, in which every feature has that ID. */
@@ -87,9 +82,7 @@ public final class Requests {
                 .addAllActionNames(List.of("skip", "like"))
                 .setActions(ByteString.copyFrom(actions));
         for (Schema.Feature feature : schema.features()) {
-            if (!feature.name().equals(SchemaTraffic.TOGGLED_FEATURE)) {
-                request.addColumns(createColumn.apply(feature));
-            }
+            request.addColumns(createColumn.apply(feature));
         }
         if (!schema.objectives().isEmpty()) {
             request.clearActions().clearActionNames().mergeFrom(drawOutcomes(eventCount));

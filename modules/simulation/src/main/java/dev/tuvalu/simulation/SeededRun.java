@@ -8,7 +8,6 @@ import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -46,32 +45,6 @@ public final class SeededRun {
         return runSeed(seed, Recovery.DEFAULT, release, observer);
     }
 
-    /** Runs one seed with {@link SchemaTraffic}. Some nodes restart with the configuration of the latest schema. */
-    static Result runSeedWithSchemaChanges(long seed) {
-        ClusterSpec spec =
-                ClusterSpec.drawSpec(new SplittableRandom(seed).split()).withZones(selectZoneCount(seed));
-        try {
-            var cluster = new SimulatedCluster(
-                    seed, spec, ClusterVersions.OWN_RELEASE, SchemaTraffic.listFinalOverrides(spec));
-            var traffic = new Traffic(cluster);
-            var changes = new SchemaTraffic(cluster, traffic, spec);
-            changes.start();
-            traffic.repeatAction(
-                    Duration.ofMillis(500),
-                    () -> cluster.listNodes()
-                            .get(cluster.getSimulator()
-                                    .getRandom()
-                                    .nextInt(cluster.listNodes().size()))
-                            .setRestartOverrides(changes.renderFinishedSchema()));
-            return runCluster(cluster, traffic, Recovery.DEFAULT, seed, changes::isFinished);
-        } catch (RuntimeException | AssertionError error) {
-            throw new AssertionError(
-                    "Rerun SchemaChangeTest with -Dsimulation.seed=%d: %s\n%s"
-                            .formatted(seed, error.getMessage(), spec),
-                    error);
-        }
-    }
-
     static Result runSeed(long seed, Recovery recovery, String... overrides) {
         return runSeed(seed, recovery, ClusterVersions.OWN_RELEASE, _ -> {}, overrides);
     }
@@ -84,7 +57,7 @@ public final class SeededRun {
         try {
             var cluster = new SimulatedCluster(seed, spec, release);
             observer.accept(cluster);
-            return runCluster(cluster, new Traffic(cluster), recovery, seed, () -> true);
+            return runCluster(cluster, recovery, seed % 2 != 0, seed % 3 == 0);
         } catch (RuntimeException | AssertionError error) {
             throw new AssertionError(
                     "Rerun with -Dsimulation.seed=%d: %s\n%s".formatted(seed, error.getMessage(), spec), error);
@@ -100,14 +73,13 @@ public final class SeededRun {
     }
 
     private static Result runCluster(
-            SimulatedCluster cluster, Traffic traffic, Recovery recovery, long seed, BooleanSupplier hasFinalSchema) {
-        boolean hasRowOperations = seed % 2 != 0;
-        boolean hasSources = seed % 3 == 0;
+            SimulatedCluster cluster, Recovery recovery, boolean hasRowOperations, boolean hasSources) {
         Simulator simulator = cluster.getSimulator();
         RandomGenerator random = simulator.getRandom();
         simulator
                 .getNetwork()
                 .setDelayRange(Duration.ofNanos(50_000), Duration.ofMillis(random.nextBoolean() ? 1 : 10));
+        var traffic = new Traffic(cluster);
         traffic.start();
         if (hasRowOperations) {
             new LifecycleTraffic(cluster, traffic).start();
@@ -126,7 +98,6 @@ public final class SeededRun {
         faults.stopFaults();
         new RecoveryMonitor(cluster).checkPeriodically();
         simulator.runFor(recovery.loadPeriod());
-        cluster.runUntil("the last schema change", hasFinalSchema, Convergence.TIMEOUT);
         new Convergence(cluster, recovery.stabilityTimeout()).verifyConvergence(traffic);
         return new Result(
                 simulator.getEventCount(),

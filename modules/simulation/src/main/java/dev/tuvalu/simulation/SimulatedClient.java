@@ -6,11 +6,9 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.CreateCutRequest;
 import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
-import dev.tuvalu.api.v1.LabelColumn;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowsRequest;
@@ -35,9 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Makes public calls and shows each response to the invariants. Network partitions do not affect it, so it also reaches
@@ -55,7 +51,8 @@ public final class SimulatedClient {
     public CompletableFuture<Token> sendEvents(SimulatedNode node, SendEventsRequest request) {
         return callNode(
                 node,
-                services -> sendEvents(node, services, request).thenApply(SimulatedClient::parseToken),
+                services ->
+                        requireNonNull(services.ingest()).sendEvents(request).thenApply(SimulatedClient::parseToken),
                 (_, token) -> observer.observeAcknowledgement(request, token));
     }
 
@@ -63,7 +60,8 @@ public final class SimulatedClient {
     public CompletableFuture<Optional<Long>> sendSourceBatch(SimulatedNode node, SendEventsRequest request) {
         return this.<Optional<TokenResponse>>callNode(
                         node,
-                        services -> sendEvents(node, services, request)
+                        services -> requireNonNull(services.ingest())
+                                .sendEvents(request)
                                 .thenApply(Optional::of)
                                 .exceptionallyCompose(
                                         error -> EventLoop.unwrapFailure(error) instanceof TuvaluException failure
@@ -117,19 +115,9 @@ public final class SimulatedClient {
     }
 
     public CompletableFuture<Cut> createCut(SimulatedNode node, String minToken) {
-        return awaitCut(
-                node, CreateCutRequest.newBuilder().setMinToken(minToken).build());
-    }
-
-    private CompletableFuture<Cut> awaitCut(SimulatedNode node, CreateCutRequest request) {
-        return callNode(node, services -> services.admin().createCut(request), (_, cut) -> {
-                    if (!cut.hasPendingId()) {
-                        observer.observeCut(request.getMinToken(), cut);
-                    }
-                })
-                .thenCompose(cut -> cut.hasPendingId()
-                        ? awaitCut(node, request.toBuilder().setPendingCut(cut).build())
-                        : CompletableFuture.completedFuture(cut));
+        var request = CreateCutRequest.newBuilder().setMinToken(minToken).build();
+        return callNode(
+                node, services -> services.admin().createCut(request), (_, cut) -> observer.observeCut(minToken, cut));
     }
 
     public CompletableFuture<SourceList> listSourcesAt(SimulatedNode node, String atToken) {
@@ -141,13 +129,7 @@ public final class SimulatedClient {
 
     public CompletableFuture<RestoreRowsResponse> restoreRows(SimulatedNode node, RestoreRowsRequest request) {
         observer.observeUnloggedOperation(request);
-        return callNode(
-                node,
-                services -> {
-                    node.checkSchemaIsLatest();
-                    return services.admin().restoreRows(request);
-                },
-                (_, _) -> {});
+        return callNode(node, services -> services.admin().restoreRows(request), (_, _) -> {});
     }
 
     public CompletableFuture<Token> createBarrier(SimulatedNode node) {
@@ -160,32 +142,15 @@ public final class SimulatedClient {
     public CompletableFuture<ScoreResponse> scoreCandidates(SimulatedNode node, ScoreRequest request) {
         return callNode(
                 node,
-                services -> {
-                    node.checkNames(
-                            request.getColumnsList().stream().map(Column::getFeature),
-                            request.getObjectiveWeightsMap().keySet().stream());
-                    return requireNonNull(services.scoring()).scoreCandidates(request);
-                },
+                services -> requireNonNull(services.scoring()).scoreCandidates(request),
                 (requestNanos, response) -> observer.observeScores(node, requestNanos, request, response));
     }
 
     public CompletableFuture<RowsResponse> getRows(SimulatedNode node, RowsRequest request) {
         return callNode(
                 node,
-                services -> {
-                    node.checkNames(Stream.of(request.getFeature()), Stream.of());
-                    return requireNonNull(services.rows()).getRows(request);
-                },
+                services -> requireNonNull(services.rows()).getRows(request),
                 (requestNanos, response) -> observer.observeRows(node, requestNanos, request, response));
-    }
-
-    /** Returns whether the schema of {@code json} is in effect on the node. A call that outlasts its command, as {@code isCurrent} tells, is dropped like an expired one. */
-    public CompletableFuture<Boolean> applySchema(SimulatedNode node, String json, BooleanSupplier isCurrent) {
-        return callNode(
-                node,
-                services -> CompletableFuture.completedFuture(
-                        isCurrent.getAsBoolean() && services.admin().applySchema(json)),
-                (_, _) -> {});
     }
 
     /** Runs {@code callback} as a simulator event, so that an exception from it ends the run. */
@@ -201,10 +166,7 @@ public final class SimulatedClient {
         observer.observeOperationAttempt(fingerprint);
         return callNode(
                 node,
-                services -> {
-                    node.checkSchemaIsLatest();
-                    return call.apply(requireNonNull(services.ingest())).thenApply(SimulatedClient::parseToken);
-                },
+                services -> call.apply(requireNonNull(services.ingest())).thenApply(SimulatedClient::parseToken),
                 (_, token) -> observer.observeOperationAcknowledgement(fingerprint, token, isDeletion));
     }
 
@@ -226,14 +188,6 @@ public final class SimulatedClient {
             }
         });
         return result;
-    }
-
-    private static CompletableFuture<TokenResponse> sendEvents(
-            SimulatedNode node, NodeServices services, SendEventsRequest request) {
-        node.checkNames(
-                request.getColumnsList().stream().map(Column::getFeature),
-                request.getLabelsList().stream().map(LabelColumn::getObjective));
-        return requireNonNull(services.ingest()).sendEvents(request);
     }
 
     static TuvaluException requireRetryable(Throwable error) {

@@ -49,21 +49,11 @@ public final class SimulatedCluster {
 
     /** The cluster gets the highest version of {@code release}, which its nodes report. */
     public SimulatedCluster(long seed, ClusterSpec spec, Release release) {
-        this(seed, spec, release, List.of());
-    }
-
-    /** {@code finalOverrides} turn the configuration into that after the last schema change, by which the history reads the logs. */
-    SimulatedCluster(long seed, ClusterSpec spec, Release release, List<String> finalOverrides) {
         this.release = release;
         this.simulator = new Simulator(seed);
         this.config = Configuration.loadConfig(null, spec.overrides());
         this.zoneCount = spec.zoneCount();
-        this.history = new History(
-                Configuration.loadConfig(
-                        null,
-                        spec.withOverrides(finalOverrides.toArray(String[]::new))
-                                .overrides()),
-                simulator::getNanos);
+        this.history = new History(config, simulator::getNanos);
         var observer = new Observer(history);
         this.client = new SimulatedClient(simulator, observer);
         simulator.getLedgerStore().setCommitListener(observer::observeCommit);
@@ -113,11 +103,6 @@ public final class SimulatedCluster {
                         !settings.getAllTokensTagged(),
                         history.getSchema().partitionCount())
                 .encodeToken(token);
-    }
-
-    /** Returns the configuration with which the cluster was created. */
-    public Config getConfig() {
-        return config;
     }
 
     public History getHistory() {

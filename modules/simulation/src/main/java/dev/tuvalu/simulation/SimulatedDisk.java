@@ -38,7 +38,7 @@ public final class SimulatedDisk {
     private int pagesPerSecond;
 
     /** About 250 rows, so that reads both hit and miss the cache. */
-    private static final long CACHE_BYTES = 20_000;
+    private long cacheBytes = 20_000;
 
     /** A simulated machine has no free space from which to derive {@code table.max_disk}. */
     public static boolean isEnabled(Config config) {
@@ -51,6 +51,11 @@ public final class SimulatedDisk {
 
     public void setMaxDelay(Duration maxDelay) {
         this.maxDelay = maxDelay;
+    }
+
+    /** Applies from the node's next start. */
+    public void setCacheBytes(long cacheBytes) {
+        this.cacheBytes = cacheBytes;
     }
 
     /** Makes the reads of rows wait in one queue, which is served at {@code pagesPerSecond}. Zero removes the limit of an idle disk. */
@@ -92,7 +97,7 @@ public final class SimulatedDisk {
                             files,
                             new DormantDisk.Threads(readExecutor, executor, executor, loop),
                             new DormantDisk.Limits(config.getBytes("table.max_disk"), MAX_PENDING_BYTES)),
-                    CacheLimits.createFixed(CACHE_BYTES));
+                    CacheLimits.createFixed(cacheBytes));
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }

@@ -13,7 +13,6 @@ import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.cluster.Zones;
-import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -90,11 +89,6 @@ public final class SimulatedNode {
         process.restart(ConfigFactory.parseString(overrides).withFallback(config));
     }
 
-    /** Sets the overrides of the cluster's configuration from the next start on. */
-    void setRestartOverrides(String overrides) {
-        process.setConfig(ConfigFactory.parseString(overrides).withFallback(config));
-    }
-
     /** Sets the release that the node reports from its next start on. */
     public void setRelease(Release release) {
         this.release = release;
@@ -108,26 +102,6 @@ public final class SimulatedNode {
     /** Sets whether a replica's warm-up has ended, which lasts across restarts. */
     public void setWarm(boolean warm) {
         isWarm = warm;
-    }
-
-    public Schema getSchema() {
-        return process.getContext().schema();
-    }
-
-    /** Stands for the public server, which refuses a request with names that the node does not know yet. */
-    void checkNames(Stream<String> features, Stream<String> objectives) {
-        Schema schema = getSchema();
-        if (!features.allMatch(name -> schema.findFeature(name) >= 0)
-                || !objectives.allMatch(schema.objectives()::contains)) {
-            throw new TuvaluException(ErrorCode.UNAVAILABLE, getName() + " has an outdated schema");
-        }
-    }
-
-    /** The same for a row operation, which may hold the rows or the network of the latest schema. */
-    void checkSchemaIsLatest() {
-        if (history.isOutdated(getSchema())) {
-            throw new TuvaluException(ErrorCode.UNAVAILABLE, getName() + " has an outdated schema");
-        }
     }
 
     public SimulatedDisk getDisk() {
@@ -206,7 +180,6 @@ public final class SimulatedNode {
                 coordinators);
         cluster = assembler.getCluster();
         leaveCluster = assembler::leaveCluster;
-        cluster.addListener(() -> history.recordNodeSchema(started.getContext().schema()));
         if (member.getRole() == Role.TRAINER) {
             cluster.addListener(() -> history.recordTrainerView(getView()));
         }

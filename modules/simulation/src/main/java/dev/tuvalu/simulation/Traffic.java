@@ -8,7 +8,6 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.client.TuvaluClient;
-import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.testkit.Simulator;
 import java.time.Duration;
@@ -50,7 +49,7 @@ public final class Traffic {
         this.random = simulator.getRandom();
         this.client = cluster.getClient();
         int idCount = SimulatedDisk.isEnabled(cluster.getHistory().getConfig()) ? ID_COUNT_WITH_DISKS : ID_COUNT;
-        this.requests = new Requests(Schema.fromConfig(cluster.getConfig()), idCount, random);
+        this.requests = new Requests(cluster.getHistory().getSchema(), idCount, random);
     }
 
     /** Starts about 15 batches, 50 reads and 2 barriers per second, each to a random node. */
@@ -225,7 +224,6 @@ public final class Traffic {
                                 .setMinToken(minToken)
                                 .setMaxWaitMs(maxWaitMillis)
                                 .setAllowStale(allowStale)
-                                .setRequireDense(maxWaitMillis % 3 == 0)
                                 .build())
                 : client.getRows(
                         cluster.drawNode(random.nextInt(4) == 0 ? Role.TRAINER : Role.REPLICA),

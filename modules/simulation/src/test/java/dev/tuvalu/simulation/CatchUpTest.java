@@ -68,7 +68,6 @@ class CatchUpTest {
                 "checkpoint.interval=2s",
                 "log.ledger_max_age=1s",
                 "log.orphan_delay=6s",
-                "log.retention=1s",
                 "ingest.checkpoint_interval=2s",
                 "ingest.retry_horizon=15s"));
         long earlyBytes = measureMaxStoredBytes(scenario);

@@ -16,9 +16,7 @@ import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.simulation.history.RowValue;
-import dev.tuvalu.simulation.history.ShardHistory;
 import dev.tuvalu.snapshot.Snapshot;
-import dev.tuvalu.testkit.StoreConditions;
 import dev.tuvalu.trainer.proto.AlignRequest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,12 +88,7 @@ class CutTest {
 
     @Test
     void snapshotFailsIfTheClusterNoLongerRetainsItsSteps() {
-        var fixture = new LifecycleFixture(
-                directory,
-                "catch_up.window_size=1KiB",
-                "checkpoint.interval=1s",
-                "log.retention=1s",
-                "log.ledger_max_age=1s");
+        var fixture = new LifecycleFixture(directory, "catch_up.window_size=1KiB", "checkpoint.interval=1s");
         fixture.scenario.traffic.start();
         SimulatedModel model = fixture.createModel();
         model.beforeCut = () -> fixture.scenario.simulator.runFor(Duration.ofSeconds(30));
@@ -193,33 +185,6 @@ class CutTest {
         scenario.simulator.runFor(Duration.ofSeconds(10));
 
         assertThat(cuts).hasSizeGreaterThan(3).noneMatch(CompletableFuture::isCompletedExceptionally);
-    }
-
-    @Test
-    void cutWaitsForAShardThatIsSecondsBehindWithoutDelayingTheOthers() {
-        var scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides("trainer.step_size=3KiB"));
-        SimulatedCluster cluster = scenario.cluster;
-        SimulatedNode slowOwner = cluster.getNode(cluster.getView().getShard(0).getOwner());
-        int otherShard = IntStream.range(1, cluster.getView().getPlacement().getShardsCount())
-                .filter(shard -> !cluster.getView().getShard(shard).getOwner().equals(slowOwner.getName()))
-                .findFirst()
-                .orElseThrow();
-        // Without coordinators, the slow owner keeps its shards.
-        scenario.crashNodes(Role.COORDINATOR);
-        StoreConditions storage = scenario.simulator.getLedgerStore().getConditions();
-        storage.setExtraDelay(slowOwner.getProcess(), Duration.ofMillis(300));
-        scenario.sendBatch(LongStream.range(0, 3000).toArray());
-        scenario.simulator.runFor(Duration.ofSeconds(2));
-
-        CompletableFuture<Cut> cut = cluster.getClient().createCut(slowOwner, "");
-        scenario.simulator.runFor(Duration.ofSeconds(7));
-        Token token = scenario.sendBatch(1);
-        scenario.simulator.runFor(Duration.ofMillis(300));
-
-        ShardHistory other = cluster.getHistory().getShard(otherShard);
-        assertThat(other.isTokenCovered(token, other.getHead())).isTrue();
-        assertThat(cut).isNotDone();
-        assertThat(cluster.awaitResult(cut, Scenario.TIMEOUT).getVersionsList()).doesNotContain(0L);
     }
 
     @Test

@@ -148,7 +148,7 @@ class DormantRowsTest {
 
     @Test
     void checkpointRewritesOnlyTheChangedAttachment() {
-        Scenario scenario = startScenario("log.ledger_max_age=1s", "log.retention=1s");
+        Scenario scenario = startScenario("log.ledger_max_age=1s");
         Set<Long> previousLedgers = listCheckpointLedgers(scenario);
         scenario.simulator.runFor(ofSeconds(10));
         Set<Long> attachments = Sets.intersection(previousLedgers, listCheckpointLedgers(scenario));
@@ -163,7 +163,7 @@ class DormantRowsTest {
 
     @Test
     void checkpointKeepsTheAttachmentsAfterADemotionAndRestoresTheRecentRows() {
-        Scenario scenario = startScenario("log.ledger_max_age=1s", "log.retention=1s");
+        Scenario scenario = startScenario("log.ledger_max_age=1s");
         // Makes each base so large that no single demotion causes a merge.
         scenario.trainRange(ID_COUNT, 2 * ID_COUNT);
         // Merges the levels of every segment.
@@ -210,7 +210,7 @@ class DormantRowsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void deletedIdLeavesTheFilesAndTheCheckpoints(boolean isPromoted) {
-        Scenario scenario = startScenario("log.ledger_max_age=1s", "log.retention=1s");
+        Scenario scenario = startScenario();
         if (isPromoted) {
             scenario.trainRange(IDLE_ID, IDLE_ID + 1);
         }

@@ -175,8 +175,8 @@ class FailoverTest {
 
     @Test
     void powerLossOnAllNodesLosesNothing() {
-        var scenario = Scenario.startWithTraffic(ClusterSpec.DEFAULT.withOverrides(
-                "checkpoint.interval=1s", "log.ledger_max_age=500ms", "log.retention=500ms"));
+        var scenario = Scenario.startWithTraffic(
+                ClusterSpec.DEFAULT.withOverrides("checkpoint.interval=1s", "log.ledger_max_age=500ms"));
         scenario.simulator.runFor(ofSeconds(5));
 
         scenario.cluster.listNodes().forEach(node -> node.getProcess().restart());

@@ -17,15 +17,13 @@ class FullDiskTest {
     private static final int BATCH_COUNT = 150;
     private static final long[] IDS = LongStream.range(0, 2_000).toArray();
 
-    private static final ClusterSpec SPEC = ClusterSpec.DEFAULT.withOverrides(
-            "cluster.shards=1", "checkpoint.interval=1000h", "log.ledger_max_age=2s", "log.orphan_delay=6s");
-
+    private final Scenario scenario = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides(
+            "cluster.shards=1", "checkpoint.interval=1000h", "log.ledger_max_age=2s", "log.orphan_delay=6s"));
     private long lowestFreeBytes = DISK_BYTES;
 
     @Test
     void trainsMoreThanTheDisksHoldAcrossAnOutageWithoutFillingThem() {
-        var scenario = Scenario.startIdle(SPEC);
-        scenario.traffic.repeatAction(ofMillis(50), () -> updateFreeSpace(scenario));
+        scenario.traffic.repeatAction(ofMillis(50), this::updateFreeSpace);
         scenario.crashNodes(Role.TRAINER);
         SimulatedNode ingest = scenario.cluster.getNode("ingest-0");
         for (int index = 0; index < BATCH_COUNT && getDiskSpaceError(ingest).isEmpty(); index++) {
@@ -43,25 +41,11 @@ class FullDiskTest {
         assertThat(lowestFreeBytes).isGreaterThan(MIN_FREE_BYTES);
     }
 
-    @Test
-    void retainedStatesAndEventsYieldBeforeAnEventIsRefused() {
-        var scenario = Scenario.startIdle(SPEC.withOverrides("checkpoint.interval=3s"));
-        scenario.traffic.repeatAction(ofMillis(50), () -> updateFreeSpace(scenario));
-
-        for (int index = 0; index < BATCH_COUNT; index++) {
-            scenario.trainRange(0, IDS.length / 2);
-            scenario.simulator.runFor(ofMillis(200));
-            assertThat(getDiskSpaceError(scenario.cluster.getNode("ingest-0"))).isEmpty();
-        }
-
-        assertThat(lowestFreeBytes).isBetween(2 * MIN_FREE_BYTES, DISK_BYTES * 3 / 4);
-    }
-
     private static String getDiskSpaceError(SimulatedNode ingest) {
         return ingest.getAdmin().getStatus().getStorage().getDiskSpaceError();
     }
 
-    private void updateFreeSpace(Scenario scenario) {
+    private void updateFreeSpace() {
         SimulatedLedgerStore ledgers = scenario.simulator.getLedgerStore();
         long freeBytes = DISK_BYTES - ledgers.getStoredBytes();
         lowestFreeBytes = Math.min(lowestFreeBytes, freeBytes);

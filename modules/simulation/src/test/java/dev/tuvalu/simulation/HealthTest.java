@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node reaches the same verdict from its placement, which is what its metrics and {@code /readyz} report. */
 class HealthTest {
@@ -349,27 +348,6 @@ class HealthTest {
 
         scenario.simulator.runFor(ofSeconds(5));
         assertThat(listStopRisks("storage-0")).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "The check reads the nodes' latest reports, and probes no storage node itself",
-            withExceptions = AssertionError.class)
-    void checkStopSeesAStorageNodeThatHasJustFailed() {
-        var status = StorageStatus.newBuilder();
-        for (int index = 0; index < 4; index++) {
-            status.addNodesBuilder()
-                    .setName("storage-" + index)
-                    .setMachine("machine-" + index)
-                    .setState("writable");
-        }
-        scenario.simulator.getLedgerStore().setStatus(status.build());
-        scenario.simulator.runFor(ofSeconds(4));
-
-        status.getNodesBuilder(2).setState("missing");
-        scenario.simulator.getLedgerStore().setStatus(status.build());
-
-        assertThat(listStopRisks("storage-0")).isNotEmpty();
     }
 
     private List<String> listStopRisks(String name) {

@@ -32,15 +32,7 @@ final class LifecycleFixture {
     }
 
     LifecycleFixture(Path directory, ClusterSpec spec) {
-        this(directory, 1, spec);
-    }
-
-    LifecycleFixture(Path directory, long seed, ClusterSpec spec) {
-        this(directory, Scenario.startIdle(seed, spec));
-    }
-
-    LifecycleFixture(Path directory, Scenario scenario) {
-        this.scenario = scenario;
+        this.scenario = Scenario.startIdle(spec);
         this.directory = directory;
     }
 

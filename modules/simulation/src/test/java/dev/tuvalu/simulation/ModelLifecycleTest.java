@@ -145,33 +145,6 @@ class ModelLifecycleTest {
                 300);
     }
 
-    @Test
-    void restoreIntoAClusterWithFurtherObjectivesWidensTheRowsAndKeepsScores() {
-        var source = Scenario.startIdle(ClusterSpec.DEFAULT);
-        for (int batch = 0; batch < 20; batch++) {
-            source.trainRange(batch, 100);
-        }
-        List<RowOperation> snapshot = takeSnapshot(source);
-        var target = Scenario.startIdle(ClusterSpec.DEFAULT.withOverrides("model.objectives=[finish,like]"));
-
-        var plan = new RestorePlan(
-                source.cluster.getHistory().getConfig(),
-                target.cluster.getHistory().getConfig());
-        applyOperations(
-                target,
-                snapshot.subList(0, snapshot.size() - 1).stream()
-                        .map(plan.listPasses().getFirst())
-                        .toList());
-        applyOperations(
-                target, List.of(plan.convertDenseModel(snapshot.getLast().getDenseModel())));
-
-        for (long id = 60; id < 70; id++) {
-            assertThat(scoreId(target, id)).isEqualTo(scoreId(source, id)).isNotEqualTo(0.5f);
-        }
-        target.trainRange(0, 10);
-        target.verifyConvergence();
-    }
-
     private static void verifyRestore(ClusterSpec sourceSpec, String overrides, int rowCount) {
         var source = Scenario.startIdle(sourceSpec);
         for (int batch = 0; batch < 20; batch++) {

@@ -5,17 +5,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.Token;
-import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.shard.ShardMethods;
 import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.simulation.history.ShardHistory;
 import java.util.ArrayList;
-import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class PeriodicDenseNetworkTest {
     private final Scenario scenario = Scenario.startBusy(new ClusterSpec(2, 4, 3, ClusterSpec.DEFAULT.overrides())
@@ -36,43 +32,6 @@ class PeriodicDenseNetworkTest {
                         .distinct()
                         .count())
                 .isBetween(3L, 10L);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void barrierOrRequireDenseWaitsForTheNetwork(boolean usesBarrier) {
-        // The next network is a whole period away.
-        scenario.trainRange(4, 5);
-        Token token = scenario.sendBatch(1, 2, 3);
-        SimulatedNode replica = scenario.cluster.getNode("replica-0");
-        Token minToken = usesBarrier
-                ? scenario.cluster.awaitResult(
-                        scenario.cluster.getClient().createBarrier(scenario.cluster.getNode("ingest-0")),
-                        Scenario.TIMEOUT)
-                : token;
-        scenario.cluster.awaitResult(scenario.awaitVisibility(replica, token), Scenario.TIMEOUT);
-        IntFunction<ScoreResponse> scoreWithWait = maxWaitMillis -> scenario.cluster.awaitResult(
-                scenario.cluster
-                        .getClient()
-                        .scoreCandidates(
-                                replica,
-                                scenario.requests
-                                        .createFullScoreRequest()
-                                        .setMinToken(minToken.encode())
-                                        .setRequireDense(!usesBarrier)
-                                        .setMaxWaitMs(maxWaitMillis)
-                                        .build()),
-                Scenario.TIMEOUT);
-
-        ScoreResponse early = scoreWithWait.apply(30);
-        ScoreResponse late = scoreWithWait.apply(1100);
-
-        assertThat(denseShard.isTokenCoveredOrDeferred(minToken, early.getDenseVersion()))
-                .isTrue();
-        assertThat(denseShard.isTokenCovered(token, early.getDenseVersion())).isFalse();
-        assertThat(early.getTokenReflected()).isFalse();
-        assertThat(denseShard.isTokenCovered(token, late.getDenseVersion())).isTrue();
-        assertThat(late.getTokenReflected()).isTrue();
     }
 
     @Test

@@ -69,14 +69,7 @@ class RestoredRowsTest {
     void ownerRefusesAnOperationThatItCouldNotApply() {
         var scenario = Scenario.startIdle(ClusterSpec.DEFAULT);
         Map<String, Consumer<RestoreRowsRequest.Builder>> defectsByMessage = Map.of(
-                "shard: is 5", request -> request.setShard(5),
-                "the shard's dense_model", request -> request.setShard(4),
-                "deleted_keys: has a key of another shard",
-                        request -> request.setShard((request.getShard() + 1) % 4)
-                                .getOperationBuilder()
-                                .setDeletedKeys(
-                                        request.getOperation().getWrittenRows().getKeys())
-                                .clearWrittenRows(),
+                "shard: is 4", request -> request.setShard(4),
                 "a key of another shard", request -> request.setShard((request.getShard() + 1) % 4),
                 "must have restore_id", request -> request.getOperationBuilder().clearRestoreSequence(),
                 "may otherwise have only",
@@ -130,7 +123,7 @@ class RestoredRowsTest {
 
     private static RestoreRowsResponse callOwner(Scenario scenario, RestoreRowsRequest.Builder request) {
         return scenario.cluster.awaitResult(
-                getOwner(scenario, Math.min(request.getShard(), 4))
+                getOwner(scenario, request.getShard())
                         .callService(services -> services.admin().restoreRows(request.build())),
                 Scenario.TIMEOUT);
     }

@@ -40,7 +40,7 @@ final class Scenario {
     final Traffic traffic;
     final Requests requests;
 
-    Scenario(SimulatedCluster cluster) {
+    private Scenario(SimulatedCluster cluster) {
         this.cluster = cluster;
         simulator = cluster.getSimulator();
         network = simulator.getNetwork();
@@ -55,12 +55,6 @@ final class Scenario {
 
     static Scenario startIdle(long seed, ClusterSpec spec) {
         return new Scenario(new SimulatedCluster(seed, spec));
-    }
-
-    static Scenario startWithSynchronizedClocks(long seed, ClusterSpec spec) {
-        var cluster = new SimulatedCluster(seed, spec);
-        cluster.getSimulator().synchronizeClocks();
-        return new Scenario(cluster);
     }
 
     /** Starts a cluster with traffic, whose nodes report {@code release}. */

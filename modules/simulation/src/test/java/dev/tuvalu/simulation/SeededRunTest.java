@@ -43,16 +43,6 @@ class SeededRunTest {
         }
     }
 
-    /** This retention expires several times during the faults. */
-    @Test
-    void invariantsHoldAndClusterConvergesWithLogRetention() {
-        LongStream.range(0, 32)
-                .parallel()
-                .forEach(seed -> assertThat(
-                                SeededRun.runSeed(seed, "log.retention=4s").completedReadCount())
-                        .isPositive());
-    }
-
     /** These seeds have disks, and shards of up to 485 KB. The timeout adds the time in which one donor sends six. */
     @ParameterizedTest
     @ValueSource(longs = {70, 144, 161})

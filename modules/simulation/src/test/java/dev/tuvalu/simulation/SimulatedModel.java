@@ -3,13 +3,8 @@ package dev.tuvalu.simulation;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.AppendEventsRequest;
-import dev.tuvalu.api.v1.CheckpointPart;
-import dev.tuvalu.api.v1.CheckpointRequest;
 import dev.tuvalu.api.v1.Cut;
-import dev.tuvalu.api.v1.EventEntries;
 import dev.tuvalu.api.v1.OperationState;
-import dev.tuvalu.api.v1.ReadEventsRequest;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
@@ -25,27 +20,20 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
-import dev.tuvalu.snapshot.rollback.ClusterHistory;
+import dev.tuvalu.snapshot.ClusterModel;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Runs the code of the snapshot, restore, import and rollback commands against a scenario, whose time advances during each call. */
-final class SimulatedModel implements ClusterHistory {
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
-
+/** Runs the code of the snapshot, restore and import commands against a scenario, whose time advances during each call. */
+final class SimulatedModel implements ClusterModel {
     private final Scenario scenario;
     private final SimulatedCluster cluster;
     private Token sentToken = Token.EMPTY;
-
-    /** While a test acts in {@link #beforeOperation}, the command is paused and sends nothing. */
-    private boolean isPaused;
 
     Cut lastCut = Cut.getDefaultInstance();
 
@@ -60,7 +48,6 @@ final class SimulatedModel implements ClusterHistory {
     boolean expectsRefusedUpdate;
 
     Runnable afterSourceUpdate = () -> {};
-    Runnable beforeAppend = () -> {};
     Runnable beforeCut = () -> {};
     Runnable afterCut = () -> {};
 
@@ -113,25 +100,6 @@ final class SimulatedModel implements ClusterHistory {
     }
 
     @Override
-    public CheckpointPart readCheckpoint(CheckpointRequest request) {
-        return retryCall(() -> cluster.drawNode(Role.TRAINER)
-                .callService(services -> services.admin().readCheckpoint(request)));
-    }
-
-    @Override
-    public EventEntries readEvents(ReadEventsRequest request) {
-        return retryCall(() -> cluster.drawNode(Role.INGEST)
-                .callService(services -> services.ingest().readEvents(request)));
-    }
-
-    @Override
-    public TokenResponse appendEvents(AppendEventsRequest request) {
-        beforeAppend.run();
-        return retryCall(() -> cluster.drawNode(Role.INGEST)
-                .callService(services -> services.ingest().appendEvents(request)));
-    }
-
-    @Override
     public Cut createCut(String minToken) {
         beforeCut.run();
         Cut cut = retryCall(() -> cluster.getClient().createCut(cluster.drawNode(Role.TRAINER), minToken));
@@ -154,9 +122,7 @@ final class SimulatedModel implements ClusterHistory {
     @Override
     public CompletableFuture<RestoreRowsResponse> startRestoreRows(RestoreRowsRequest request) {
         RowOperation operation = request.getOperation();
-        isPaused = true;
         beforeOperation.accept(operation);
-        isPaused = false;
         var state = OperationState.newBuilder()
                 .setRestoreId(operation.getRestoreId())
                 .setRestoreSequence(operation.getRestoreSequence());
@@ -171,29 +137,6 @@ final class SimulatedModel implements ClusterHistory {
     @Override
     public RestoreRowsResponse restoreRows(RestoreRowsRequest request) {
         return retryCall(() -> cluster.getClient().restoreRows(cluster.drawNode(Role.TRAINER), request));
-    }
-
-    @Override
-    public Runnable repeatRestoreRows(List<RestoreRowsRequest> requests, Duration interval) {
-        var isStopped = new AtomicBoolean();
-        scheduleRestoreRows(requests, interval, isStopped);
-        return () -> isStopped.set(true);
-    }
-
-    private void scheduleRestoreRows(List<RestoreRowsRequest> requests, Duration interval, AtomicBoolean isStopped) {
-        scenario.simulator.schedule(interval, () -> {
-            if (isStopped.get()) {
-                return;
-            }
-            if (!isPaused) {
-                for (SimulatedNode trainer : cluster.listNodes(Role.TRAINER)) {
-                    for (RestoreRowsRequest request : requests) {
-                        var _ = cluster.getClient().restoreRows(trainer, request);
-                    }
-                }
-            }
-            scheduleRestoreRows(requests, interval, isStopped);
-        });
     }
 
     /** With the next method, this leaves the simulator to one thread until the cut, so a test is deterministic. */
@@ -245,21 +188,13 @@ final class SimulatedModel implements ClusterHistory {
         long deadlineNanos = scenario.simulator.getNanos() + Scenario.TIMEOUT.toNanos();
         while (true) {
             try {
-                CompletableFuture<T> result = call.get().copy();
-                // A crashed node never responds.
-                scenario.simulator.schedule(
-                        CALL_TIMEOUT,
-                        () -> result.completeExceptionally(
-                                new TuvaluException(ErrorCode.UNAVAILABLE, "The call has timed out")));
-                return cluster.awaitResult(result, Scenario.TIMEOUT);
+                return cluster.awaitResult(call.get(), Scenario.TIMEOUT);
             } catch (TuvaluException error) {
                 if (error.getCode() == ErrorCode.INVALID_ARGUMENT
                         || error.getCode() == ErrorCode.DATA_LOSS
                         || scenario.simulator.getNanos() > deadlineNanos) {
                     throw error;
                 }
-                // A refused connection takes no time, in which a node could return.
-                scenario.simulator.runFor(Duration.ofMillis(1));
             }
         }
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.Token;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.table.memory.CacheLimits;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,12 @@ class SlowDiskPullTest {
             scenario.trainRange(firstId, firstId + 1000);
         }
         scenario.simulator.runFor(ofSeconds(5));
+        // The caches have the least size of a real node's, and are empty.
+        scenario.cluster
+                .listNodes(Role.TRAINER)
+                .forEach(node -> node.getDisk().setCacheBytes(CacheLimits.DEFAULT_MIN_BYTES));
+        scenario.restartNodes(Role.TRAINER);
+        scenario.simulator.runFor(ofSeconds(10));
         // A pull then reads about 1,300 rows per second.
         scenario.cluster.listNodes(Role.TRAINER).forEach(node -> node.getDisk().setMaxDelay(ofMillis(200)));
 

@@ -91,10 +91,10 @@ public record ModelLifecycle(List<ShardLifecycle> shards) {
                 growthLimit);
     }
 
-    public void checkNoIncompleteRestore() throws IOException {
+    void checkNoIncompleteRestore() throws IOException {
         if (streamStates().anyMatch(OperationState::hasIncompleteRestore)) {
             throw new IOException(
-                    "A restore or a rollback is incomplete (restore_incomplete); wait for it, or run it again if its command has ended");
+                    "A restore is incomplete (restore_incomplete); wait for it, or run it again if its command has ended");
         }
     }
 

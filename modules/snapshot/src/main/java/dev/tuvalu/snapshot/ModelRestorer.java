@@ -97,15 +97,17 @@ public final class ModelRestorer {
     /** The message of a failure says whether the model has changed. */
     public Result restoreModel() throws IOException {
         RowOperation denseOperation = plan.convertDenseModel(snapshot.getDenseModel());
+        SourceList initialSources;
         try {
             cluster.waitUntilVisible();
             ModelLifecycle lifecycle = cluster.readLifecycle();
             selection = createCapacity(lifecycle).selectRows(lifecycle, allowEviction);
+            initialSources = cluster.listSources();
         } catch (TuvaluException error) {
             throw new IOException(error.getMessage() + ". The model is unchanged", error);
         }
         try {
-            SourceList initialSources = beginRestore();
+            beginRestore();
             setDenseModel(denseOperation);
             Result result = restoreRows();
             setDenseModel(denseOperation);
@@ -120,22 +122,16 @@ public final class ModelRestorer {
         }
     }
 
-    /** Returns offsets below which every record is trained before the first row is replaced. */
-    private SourceList beginRestore() {
-        sendOperation(RowOperation.newBuilder()
-                .setRestorePhase(RestorePhase.RESTORE_PHASE_BEGIN)
-                .setRewindsSources(rewindSources));
+    private void beginRestore() {
+        sendOperation(RowOperation.newBuilder().setRestorePhase(RestorePhase.RESTORE_PHASE_BEGIN));
         cluster.waitUntilVisible();
-        // Every partition has the fence by now, so a consumer that waits for the rewind advances no further.
-        SourceList initialSources = cluster.listSources();
         beginToken = cluster.createBarrier();
         cluster.waitForVerdict(
                 "the verdict reports the restore", () -> cluster.reportsIncompleteRestore() || isSuperseded());
-        for (DeletionRecord record : deletions.listCarriedRecords(ShardWriter.readOwnLifecycle(writers))) {
+        for (DeletionRecord record : deletions.listCarriedRecords(readOwnLifecycle())) {
             sendOperation(RowOperation.newBuilder().setCarriedDeletions(record));
         }
         cluster.waitUntilVisible();
-        return initialSources;
     }
 
     private void setDenseModel(RowOperation denseOperation) {
@@ -144,7 +140,7 @@ public final class ModelRestorer {
     }
 
     private Result restoreRows() throws IOException {
-        Sweep sweep = writeRows(ShardWriter.readOwnLifecycle(writers), RowOperation::toBuilder);
+        Sweep sweep = writeRows(readOwnLifecycle(), RowOperation::toBuilder);
         if (sweep.hasReachedCapacity()) {
             sweep = writeRows(
                     sweep.lifecycle(),
@@ -188,7 +184,7 @@ public final class ModelRestorer {
                     },
                     _ -> writers.forEach(ShardWriter::waitUntilCommitted));
         }
-        ModelLifecycle after = ShardWriter.readOwnLifecycle(writers);
+        ModelLifecycle after = readOwnLifecycle();
         long receivedRowCount = after.countSince(before, OperationState::getReceivedRowCount);
         if (receivedRowCount != sentRowCount.sum()) {
             throw new IOException("The shards received %d of %d rows, so a log has lost entries"
@@ -273,7 +269,7 @@ public final class ModelRestorer {
                 .forEach(writer -> finish.addFinalSequences(writer.getLastSequence()));
         sendOperation(finish);
         cluster.waitUntilVisible();
-        ShardWriter.readOwnLifecycle(writers).checkNoIncompleteRestore();
+        readOwnLifecycle().checkNoIncompleteRestore();
         cluster.waitForVerdict(
                 "the verdict reports the restore's finish",
                 () -> !cluster.reportsIncompleteRestore() || isSuperseded());
@@ -285,6 +281,16 @@ public final class ModelRestorer {
 
     private void sendOperation(RowOperation.Builder operation) {
         cluster.sendOperation(operation.setRestoreId(restoreId).build());
+    }
+
+    /** Throws unless this is the latest restore of every shard. */
+    private ModelLifecycle readOwnLifecycle() {
+        ModelLifecycle lifecycle = cluster.readLifecycle(
+                cluster.createBarrier(), shard -> writers.get(shard).waitUntilCommitted());
+        if (lifecycle.streamStates().anyMatch(state -> state.getRestoreId() != restoreId)) {
+            throw ShardWriter.createSupersessionError();
+        }
+        return lifecycle;
     }
 
     private boolean isSuperseded() {

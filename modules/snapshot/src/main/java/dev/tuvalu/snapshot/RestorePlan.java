@@ -2,7 +2,6 @@ package dev.tuvalu.snapshot;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Maps;
 import com.typesafe.config.Config;
 import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.api.v1.RowOperation;
@@ -17,7 +16,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * Converts a snapshot's operations for a cluster that has all of its features, in any order, and possibly further features and objectives.
+ * Converts a snapshot's operations for a cluster that has all of its features, in any order, and possibly further ones.
  *
  * <p>The first pass replaces every key range. A key's hash depends on its feature's ID, so the rows of a feature whose ID
  * differs lie outside their stored range, where another operation of that pass could delete them. A second pass writes
@@ -41,24 +40,8 @@ public final class RestorePlan {
         for (String key : List.of("model.dimension", "model.hidden_units")) {
             checkEqual(key, snapshotConfig.getInt(key), clusterConfig.getInt(key));
         }
-        int objectiveCount =
-                Math.min(source.objectives().size(), target.objectives().size());
-        checkArgument(
-                source.objectives().equals(target.objectives().subList(0, objectiveCount)),
-                "model.objectives is %s in the snapshot, but %s in the cluster",
-                source.objectives(),
-                target.objectives());
-        List<String> sharedObjectives =
-                target.objectives().stream().limit(source.getObjectiveCount()).toList();
-        checkEqual(
-                "objectives.*.max_value",
-                source.maxValues(),
-                Maps.filterKeys(target.maxValues(), sharedObjectives::contains));
-        checkArgument(
-                source.biasCount() <= target.biasCount(),
-                "model.bias_count is %s in the snapshot, but %s in the cluster",
-                source.biasCount(),
-                target.biasCount());
+        checkEqual("model.objectives", source.objectives(), target.objectives());
+        checkEqual("objectives.*.max_value", source.maxValues(), target.maxValues());
         this.targetFeatures =
                 source.features().stream().mapToInt(this::findTargetFeature).toArray();
     }
@@ -68,13 +51,14 @@ public final class RestorePlan {
      * acknowledged completely before the next one is sent.
      */
     public List<UnaryOperator<RowOperation>> listPasses() {
-        UnaryOperator<RowOperation> firstPass = operation -> selectRows(operation, false)
-                .setReplacedRange(operation.getReplacedRange())
-                .build();
         if (hasSameFeatureIds()) {
-            return List.of(source.biasCount() == target.biasCount() ? UnaryOperator.identity() : firstPass);
+            return List.of(UnaryOperator.identity());
         }
-        return List.of(firstPass, operation -> selectRows(operation, true).build());
+        return List.of(
+                operation -> selectRows(operation, false)
+                        .setReplacedRange(operation.getReplacedRange())
+                        .build(),
+                operation -> selectRows(operation, true).build());
     }
 
     boolean hasSameFeatureIds() {
@@ -98,7 +82,7 @@ public final class RestorePlan {
 
     private RowOperation.Builder selectRows(RowOperation operation, boolean hasOtherFeatureId) {
         RowValues rows = operation.getWrittenRows();
-        var selected = new RowValuesBuilder(target.getTableDimension() + 1);
+        var selected = new RowValuesBuilder(source.getTableDimension() + 1);
         for (int index = 0; index < rows.getKeys().getIdsCount(); index++) {
             int feature = rows.getKeys().getFeatures().byteAt(index);
             if ((targetFeatures[feature] != feature) == hasOtherFeatureId) {

@@ -14,19 +14,19 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
-/** Processes shards or partitions in parallel. */
-public final class ShardTasks {
+/** Processes the files of a snapshot's shards in parallel. */
+final class ShardTasks {
     /** Bounds the heap, of which a thread takes about 10 MB. */
     static final int MAX_THREAD_COUNT = 16;
 
-    public interface Task {
+    interface Task {
         void processShard(int shard) throws IOException;
     }
 
     private ShardTasks() {}
 
     /** After a failure, it starts no further task, waits for the running ones, and rethrows. */
-    public static void runForEachShard(int shardCount, int threadCount, Task task) throws IOException {
+    static void runForEachShard(int shardCount, int threadCount, Task task) throws IOException {
         var hasFailed = new AtomicBoolean();
         try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
             List<Future<?>> results = IntStream.range(0, shardCount)

@@ -2,19 +2,17 @@ package dev.tuvalu.snapshot;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.IncompleteRestore;
 import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends one restore's rows to the owner of one shard, a few operations ahead of their commits. Thread-safe. */
-public final class ShardWriter {
+final class ShardWriter {
     /** One operation is committed while the next ones travel. An event waits for at most this many steps. */
     private static final int WINDOW_SIZE = 3;
 
@@ -27,28 +25,17 @@ public final class ShardWriter {
     private long sequence;
     private long version;
 
-    public ShardWriter(ClusterModel cluster, int shard, long restoreId) {
+    ShardWriter(ClusterModel cluster, int shard, long restoreId) {
         this.cluster = cluster;
         this.shard = shard;
         this.restoreId = restoreId;
     }
 
-    public static CancellationException createSupersessionError() {
-        return new CancellationException("This command was superseded by a later restore or rollback");
+    static CancellationException createSupersessionError() {
+        return new CancellationException("This restore was superseded by a later one");
     }
 
-    /** Reflects the operations of {@code writers}, which has one per shard. Throws unless their restore is the latest of every shard. */
-    public static ModelLifecycle readOwnLifecycle(List<ShardWriter> writers) {
-        ShardWriter first = writers.getFirst();
-        ModelLifecycle lifecycle = first.cluster.readLifecycle(
-                first.cluster.createBarrier(), shard -> writers.get(shard).waitUntilCommitted());
-        if (lifecycle.streamStates().anyMatch(state -> state.getRestoreId() != first.restoreId)) {
-            throw createSupersessionError();
-        }
-        return lifecycle;
-    }
-
-    public synchronized void sendOperation(RowOperation operation) {
+    synchronized void sendOperation(RowOperation operation) {
         // The owner discards the successors of an operation that it has not received.
         if (pendingCalls.size() == WINDOW_SIZE && !completeOldestCall()) {
             waitUntilCommitted();
@@ -60,12 +47,12 @@ public final class ShardWriter {
         pendingCalls.add(new PendingCall(request, cluster.startRestoreRows(request)));
     }
 
-    public synchronized long getLastSequence() {
+    synchronized long getLastSequence() {
         return sequence;
     }
 
     /** Returns a version that has every operation. */
-    public synchronized long waitUntilCommitted() {
+    synchronized long waitUntilCommitted() {
         while (!pendingCalls.isEmpty()) {
             completeOldestCall();
         }
@@ -86,13 +73,6 @@ public final class ShardWriter {
             throw createSupersessionError();
         }
         if (!recordResponse(response, callSequence)) {
-            IncompleteRestore restore = response.getOperationState().getIncompleteRestore();
-            if (restore.getIsRollback() && !restore.getPaused()) {
-                throw new TuvaluException(
-                        ErrorCode.UNAVAILABLE,
-                        "Shard %d has resumed its training, because no call of this command reached it for 15 s"
-                                .formatted(shard));
-            }
             throw new TuvaluException(
                     ErrorCode.DATA_LOSS,
                     "Shard %d has %d of the %d operations that it acknowledged, so a log has lost entries"

@@ -55,7 +55,7 @@ public record SnapshotSources(SourceList before, SourceList after) {
         changes.values().removeIf(source -> SourceNames.isLegacyHold(source.getName()));
         SourceNames.indexSources(current.getSourcesList()).forEach((fingerprint, source) -> {
             if (rewinds) {
-                if (isComplete && !SourceNames.isPromotionMarker(source.getName())) {
+                if (isComplete) {
                     changes.putIfAbsent(fingerprint, createRewoundSource(source.getName()));
                 }
             } else {

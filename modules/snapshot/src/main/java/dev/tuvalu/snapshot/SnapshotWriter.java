@@ -109,10 +109,11 @@ public final class SnapshotWriter {
     }
 
     private long writeModel(ModelLifecycle start, String barrier) throws IOException {
-        Config config = SnapshotFormat.parseModelConfig(cluster.readModelConfigText());
+        String configText = cluster.readModelConfigText();
+        Config config = SnapshotFormat.parseModelConfig(configText);
         var layout = new TableLayout(
                 Schema.fromConfig(config).getTableDimension(),
-                Schema.MAX_FEATURE_COUNT,
+                topology.getFeaturesCount(),
                 config.getInt("table.segments"),
                 true);
         long maxSegmentBytes = start.streamSparseShards()
@@ -147,8 +148,7 @@ public final class SnapshotWriter {
                 RowOperation.newBuilder()
                         .setDenseModel(getSpool(topology.getShardCount()).getDenseModel())
                         .build()::writeDelimitedTo);
-        // A schema only grows, so the one after the cut describes every row and the dense model.
-        writeText(SnapshotFormat.CONFIG_FILE, cluster.readModelConfigText());
+        writeText(SnapshotFormat.CONFIG_FILE, configText);
         writeText(SnapshotFormat.SOURCES_FILE, TextFormat.printer().printToString(end.sources()));
         Token token = Token.parse(end.cut().getToken(), "token");
         long rowCount = LongStream.of(rowCounts).sum();

@@ -120,6 +120,7 @@ class SnapshotTest {
     @CsvSource(delimiter = '|', textBlock = """
             model.dimension=8                   | model.dimension is 16 in the snapshot, but 8
             model.hidden_units=64               | model.hidden_units
+            model.objectives=[finish, like]     | model.objectives
             features.user.id_type=string        | features.user.id_type
             features.author.table=user          | features.author.table
             model.features=[user, clip, author] | "category", which the cluster
@@ -132,23 +133,6 @@ class SnapshotTest {
                         defaults, ConfigFactory.parseString(setting).withFallback(defaults)))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining(expectedText);
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            model.objectives=[]                    | model.objectives is [finish, like] in the snapshot
-            model.objectives=[finish]              | model.objectives is [finish, like] in the snapshot
-            model.objectives=[like, finish]        | model.objectives is [finish, like] in the snapshot
-            model.objectives=[finish, share, like] | model.objectives is [finish, like] in the snapshot
-            model.bias_count=1                     | model.bias_count is 2 in the snapshot, but 1
-            """)
-    void refusesAClusterThatDoesNotBeginWithTheObjectivesAndTheirBiases(String setting, String expectedText) {
-        Config snapshot = ConfigFactory.parseString("model.objectives = [finish, like]")
-                .withFallback(ConfigFactory.defaultReference());
-
-        assertThatThrownBy(() -> new RestorePlan(
-                        snapshot, ConfigFactory.parseString(setting).withFallback(snapshot)))
-                .hasMessageStartingWith(expectedText);
     }
 
     @Test

@@ -24,7 +24,6 @@ import dev.tuvalu.storage.disk.CounterProgress;
 import dev.tuvalu.storage.disk.DiskCounter;
 import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.GuardedLedgerStorage;
-import dev.tuvalu.storage.disk.JournalSync;
 import dev.tuvalu.storage.disk.ProcessRestart;
 import dev.tuvalu.storage.disk.StopWitness;
 import dev.tuvalu.storage.disk.VersionFile;
@@ -179,7 +178,10 @@ public final class StorageServer implements AutoCloseable {
 
     private void launchBookie(Duration rolloverInterval, OrphanSelector orphanSelector) throws Exception {
         loadRocksDbLibrary();
-        configuration.setProperty(GuardedLedgerStorage.ROLLOVER_INTERVAL_PROPERTY, rolloverInterval.toMillis());
+        // By this age, most entry logs have been deleted whole.
+        configuration.setProperty(
+                GuardedLedgerStorage.MAX_GARBAGE_AGE_PROPERTY,
+                rolloverInterval.multipliedBy(2).toMillis());
         BookieRegistry registry = BookieRegistry.connect(configuration, settings.machine());
         // On an existing ensemble, the registry's session lacks the identity that the metadata's ACL requires.
         ZooKeeper zooKeeper = storageSettings.usesBundledZooKeeper()
@@ -218,7 +220,6 @@ public final class StorageServer implements AutoCloseable {
         if (!bookie.isRunning()) {
             throw new IOException("The bookie stopped during its start with exitCode=" + bookie.getExitCode());
         }
-        ledgerStorage.linkJournal(new JournalSync(bookie));
         ledgerStorage.setShutdownListener(() -> handleFailure(new IOException("The bookie has stopped itself")));
         ledgerStorage.setStopListener(stop -> {
             counter.markStopped(stop);

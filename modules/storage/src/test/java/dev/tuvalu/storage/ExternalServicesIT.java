@@ -56,7 +56,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stock bookies, and a stock ZooKeeper server, in the test's process. Neither authenticates its clients. */
 class ExternalServicesIT {
@@ -117,21 +116,6 @@ class ExternalServicesIT {
         }
 
         assertThat(ledgers.read(writer.getLedgerId(), 0, 1000, 1 << 20).join()).startsWith(createEntry(0));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "BookKeeper's client has one timeout for every read, whatever the entry's size",
-            withExceptions = AssertionError.class)
-    void entryThatTakesOverFiveSecondsIsRead() throws Exception {
-        String zooKeeper = startZooKeeper();
-        TestCluster cluster = createCluster("storage.zookeeper_servers = [\"" + zooKeeper + "\"]");
-        storageClass = SlowFirstEntryStorage.class;
-        startBookies(cluster, zooKeeper);
-        LedgerStore ledgers = cluster.connect().ledgers();
-        LedgerWriter writer = createLedger(ledgers, 1);
-
-        assertThat(ledgers.read(writer.getLedgerId(), 0, 1, 1 << 20)).succeedsWithin(Duration.ofMinutes(1));
     }
 
     /** The client reads as it does from Tuvalu's own storage nodes, which a test cannot slow down in proportion to a read's size. */
@@ -257,16 +241,6 @@ class ExternalServicesIT {
         @Override
         public ByteBuf getEntry(long ledgerId, long entryId) throws IOException, BookieException {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(35));
-            return super.getEntry(ledgerId, entryId);
-        }
-    }
-
-    /** Delays a ledger's first entry as a link of 2 Mbit/s delays one of 1.6 MB. BookKeeper instantiates it by reflection. */
-    public static final class SlowFirstEntryStorage extends SortedLedgerStorage {
-        @Override
-        public ByteBuf getEntry(long ledgerId, long entryId) throws IOException, BookieException {
-            // The client looks for expired requests once a second.
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(entryId == 0 ? 6500 : 0));
             return super.getEntry(ledgerId, entryId);
         }
     }

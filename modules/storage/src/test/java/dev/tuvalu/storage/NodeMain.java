@@ -3,17 +3,14 @@ package dev.tuvalu.storage;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.log.OrphanLedgerDetector;
-import dev.tuvalu.storage.common.PeriodicTask;
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** Runs the server that the configuration file in the first argument describes, until standard input closes. */
 final class NodeMain {
     static final String READY_LINE = "node is ready";
-    static final String PROBE_SUCCESS_LINE = "readiness probe succeeds";
     static final String ROLLOVER_KEY = "test.rollover_interval";
 
     private NodeMain() {}
@@ -32,21 +29,9 @@ final class NodeMain {
                     OrphanLedgerDetector::selectOrphans);
             Runtime.getRuntime().addShutdownHook(new Thread(server::close));
             readiness = server.getReadiness();
-            printProbeChanges(server);
         }
         var _ = readiness.thenRun(() -> System.out.println(READY_LINE));
         var _ = System.in.readAllBytes();
         Runtime.getRuntime().halt(0);
-    }
-
-    /** Prints each new result of the check behind {@code /readyz}. */
-    private static void printProbeChanges(StorageServer server) {
-        var previousReason = new AtomicReference<String>();
-        PeriodicTask.start("readiness-probe", Duration.ofMillis(50), () -> {
-            String reason = server.getUnreadyReason();
-            if (!reason.equals(previousReason.getAndSet(reason))) {
-                System.out.println(reason.isEmpty() ? PROBE_SUCCESS_LINE : reason);
-            }
-        });
     }
 }

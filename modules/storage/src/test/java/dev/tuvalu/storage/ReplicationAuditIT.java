@@ -42,30 +42,6 @@ class ReplicationAuditIT extends StorageNodeFixture {
     }
 
     @Test
-    void nodeOnAnEmptyDiskIsUnreadyUntilItsPredecessorsCopiesAreRebuilt() throws Exception {
-        LedgerWriter writer = createLedger(ledgers, 100);
-        writer.close().join();
-        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
-        NodeProcess replaced = ensemble.getFirst();
-        List<NodeProcess> sources = ensemble.subList(1, 3);
-        for (NodeProcess node : ensemble) {
-            node.stop();
-        }
-
-        replaced.wipeDisk();
-        // The second start finds a disk that is no longer new.
-        for (int startIndex = 0; startIndex < 2; startIndex++) {
-            replaced.start().waitForLog("The copies of a replaced disk have yet to be rebuilt");
-            assertThat(replaced.readLog()).doesNotContain(NodeMain.PROBE_SUCCESS_LINE);
-            replaced.stop();
-        }
-        cluster.startAll();
-        replaced.waitForLog(NodeMain.PROBE_SUCCESS_LINE);
-
-        killAndReadEntries(sources, writer, 100);
-    }
-
-    @Test
     void replacedDiskIsRebuiltAfterItsFirstStartIsKilled() throws Exception {
         LedgerWriter writer = createLedger(ledgers, 100);
         writer.close().join();

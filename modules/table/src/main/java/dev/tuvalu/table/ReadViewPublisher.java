@@ -89,7 +89,6 @@ public final class ReadViewPublisher {
             periodStepCount = 0;
             periodCapacity = 0;
         }
-        undoLog.startStep();
         return undoLog;
     }
 

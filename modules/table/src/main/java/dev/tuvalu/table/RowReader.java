@@ -2,6 +2,7 @@ package dev.tuvalu.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.math.IntMath;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.table.ReadViewPublisher.ReadView;
@@ -18,20 +19,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read notes each table's read view, copies the rows without synchronization, and then checks the undo logs. If a
  * writer has changed a table meanwhile, the reader overwrites the changed rows with their logged values, after looking
- * that shard's keys up again at the latest read view unless only one step's updates have intervened. It repeats that only when the log no longer
- * reaches back to its read view, which requires the writer to have made progress. Neither side ever waits for the other.
+ * that shard's keys up again if rows were inserted or removed. It takes a newer read view only when the log no longer reaches back to its own, which
+ * requires the writer to have made progress. Neither side ever waits for the other.
  */
 public final class RowReader {
+    private static final int NO_KEY = -1;
+
+    /** Keeps the chains sparse, so that the branch for an undo entry of another key is predictable. */
+    private static final int MIN_CHAIN_COUNT = 2048;
+
     private final KeyLookup lookup = new KeyLookup();
     private final IntList shardKeys = new IntList();
-    private final IntList keyShards = new IntList();
-    private final IntList keyPositions = new IntList();
-    private final IntList shardPositions = new IntList();
-    private final IntList entryOffsets = new IntList();
+    private final IntList chainLinks = new IntList();
     private @Nullable RowStore[] stores = new RowStore[0];
     private @Nullable ReadView[] views = new ReadView[0];
     private boolean[] shardsRead = new boolean[0];
-    private UndoIndex[] undoIndexes = new UndoIndex[0];
+
+    private int[] chainHeads = new int[0];
 
     /**
      * Reads the row of each key whose shard has a table, and leaves the other rows untouched. An absent row is zeros.
@@ -55,12 +59,9 @@ public final class RowReader {
         if (format == null) {
             return;
         }
-        int[] shards = keyShards.resetValues(keys.getSize());
-        int[] positions = keyPositions.resetValues(keys.getSize());
         for (int start = 0; start < keys.getSize(); start += KeyLookup.BLOCK_SIZE) {
             int count = Math.min(KeyLookup.BLOCK_SIZE, keys.getSize() - start);
             lookup.findRows(stores, format, keys, start, count);
-            lookup.copyLocations(shards, positions, start, count);
             copyBlock(format, rows, start, count, withEventCounts);
         }
         VarHandle.loadLoadFence();
@@ -120,8 +121,6 @@ public final class RowReader {
             stores = new RowStore[shardCount];
             views = new ReadView[shardCount];
             shardsRead = new boolean[shardCount];
-            undoIndexes = new UndoIndex[shardCount];
-            Arrays.setAll(undoIndexes, _ -> new UndoIndex());
         }
     }
 
@@ -171,8 +170,11 @@ public final class RowReader {
         if (view != null && view.undoLog().getEndSequence() == view.startSequence()) {
             return view.version();
         }
-        listShardKeys(shard);
-        if (view != null && undoSortedUpdates(view, rows, withEventCounts)) {
+        indexShardKeys(shard, keys);
+        // While only weights change, the first pass has found the right rows.
+        if (view != null
+                && !view.undoLog().hasKeyChanges(view.startSequence())
+                && undoChanges(view, keys, rows, withEventCounts)) {
             return view.version();
         }
         for (int attempt = 0; ; attempt++) {
@@ -181,7 +183,7 @@ public final class RowReader {
                 return ShardTable.NO_VERSION;
             }
             rereadRows(table.getStore(), keys, rows, withEventCounts);
-            if (undoChanges(view, undoIndexes[shard], keys, rows, withEventCounts)) {
+            if (undoChanges(view, keys, rows, withEventCounts)) {
                 return view.version();
             }
             // One failure is usually a descheduled reader; more mean that the log is too short for this batch.
@@ -191,38 +193,25 @@ public final class RowReader {
         }
     }
 
-    private void listShardKeys(int shard) {
+    /** Lists the indexes of one shard's keys, and chains them by ID. A batch may repeat a key. */
+    private void indexShardKeys(int shard, KeyBatch keys) {
         shardKeys.clear();
-        for (int index = 0; index < keyShards.getSize(); index++) {
-            if (keyShards.getValue(index) == shard) {
+        for (int index = 0; index < keys.getSize(); index++) {
+            if (keys.getShard(index, stores.length) == shard) {
                 shardKeys.addValue(index);
             }
         }
-    }
-
-    /** Restores the rows that one step has updated since the read view; returns false after any other change, or if the log no longer has their values. */
-    private boolean undoSortedUpdates(ReadView view, RowBatch rows, boolean withEventCounts) {
-        UndoLog log = view.undoLog();
-        long start = view.startSequence();
-        long end = log.getEndSequence();
-        // While only weights change, the first pass has found the right positions.
-        if (!log.hasOnlySortedUpdates(start) || !log.retainsEntries(start)) {
-            return false;
+        int chainCount = IntMath.ceilingPowerOfTwo(Math.max(MIN_CHAIN_COUNT, 4 * shardKeys.getSize()));
+        if (chainHeads.length < chainCount || chainHeads.length > 16 * chainCount) {
+            chainHeads = new int[chainCount];
         }
-        int count = shardKeys.getSize();
-        int[] positions = shardPositions.resetValues(count);
-        int[] offsets = entryOffsets.resetValues(count);
-        for (int entry = 0; entry < count; entry++) {
-            positions[entry] = keyPositions.getValue(shardKeys.getValue(entry));
+        Arrays.fill(chainHeads, NO_KEY);
+        chainLinks.clear();
+        for (int entry = 0; entry < shardKeys.getSize(); entry++) {
+            int chain = selectChain(keys.getId(shardKeys.getValue(entry)));
+            chainLinks.addValue(chainHeads[chain]);
+            chainHeads[chain] = entry;
         }
-        log.findUpdates(start, (int) (end - start), positions, offsets, count);
-        for (int entry = 0; entry < count; entry++) {
-            if (offsets[entry] >= 0) {
-                log.restoreRow(start + offsets[entry], rows, shardKeys.getValue(entry), withEventCounts);
-            }
-        }
-        VarHandle.loadLoadFence();
-        return log.retainsEntries(start);
     }
 
     private void rereadRows(RowStore store, KeyBatch keys, RowBatch rows, boolean withEventCounts) {
@@ -236,8 +225,7 @@ public final class RowReader {
     }
 
     /** Restores the rows that changed after the read view; returns false if the log no longer has their values. */
-    private boolean undoChanges(
-            ReadView view, UndoIndex undoIndex, KeyBatch keys, RowBatch rows, boolean withEventCounts) {
+    private boolean undoChanges(ReadView view, KeyBatch keys, RowBatch rows, boolean withEventCounts) {
         UndoLog log = view.undoLog();
         long start = view.startSequence();
         VarHandle.loadLoadFence();
@@ -245,16 +233,22 @@ public final class RowReader {
         if (!log.retainsEntries(start)) {
             return false;
         }
-        undoIndex.addEntries(view, end);
-        for (int entry = 0; entry < shardKeys.getSize(); entry++) {
-            int index = shardKeys.getValue(entry);
-            long sequence = undoIndex.findOldestEntry(view, keys.getFeature(index), keys.getId(index));
-            if (sequence != UndoIndex.NO_ENTRY) {
-                log.restoreRow(sequence, rows, index, withEventCounts);
+        // Newest first, so that a key's oldest entry is the one that remains.
+        for (int offset = (int) (end - start) - 1; offset >= 0; offset--) {
+            long id = log.getId(start + offset);
+            for (int entry = chainHeads[selectChain(id)]; entry != NO_KEY; entry = chainLinks.getValue(entry)) {
+                int index = shardKeys.getValue(entry);
+                if (keys.getId(index) == id && keys.getFeature(index) == log.getFeature(start + offset)) {
+                    log.restoreRow(start + offset, rows, index, withEventCounts);
+                }
             }
         }
         VarHandle.loadLoadFence();
         return log.retainsEntries(start);
+    }
+
+    private int selectChain(long id) {
+        return (int) (((KeyBatch.hashForIndex(id) >>> 32) * chainHeads.length) >>> 32);
     }
 
     private static void copyRow(RowFormat format, long row, RowBatch rows, int index, boolean withEventCounts) {

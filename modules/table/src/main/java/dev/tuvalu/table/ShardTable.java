@@ -19,7 +19,6 @@ import dev.tuvalu.table.memory.RowStore;
 import dev.tuvalu.table.memory.Segment;
 import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.table.skip.SkipStore;
-import dev.tuvalu.table.skip.UpdatedRows;
 import dev.tuvalu.table.step.StepApplier;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -136,13 +135,8 @@ public final class ShardTable implements AutoCloseable {
         // From the first row change until the publication, every read must scan the undo log, so other work precedes
         // the rows.
         if (skipChanges.getSerializedSize() > 0) {
-            UpdatedRows updatedRows = rows.isEmpty() ? UpdatedRows.NONE : applier.listUpdatedRows();
             changeRowsOrClose(() -> skips.applyChanges(
-                    version,
-                    clockMillis,
-                    skipChanges,
-                    updatedRows,
-                    hash -> segmentVersions.getVersion(hash) == version - 1));
+                    version, clockMillis, skipChanges, hash -> segmentVersions.getVersion(hash) == version - 1));
         }
         if (!rows.isEmpty()) {
             UndoLog undoLog = publisher.prepareUndoLog(changeCount);

@@ -10,7 +10,6 @@ import dev.tuvalu.table.memory.SegmentIndex;
 /**
  * The shape of a table. Copies of a shard may differ only in the last two components.
  *
- * @param featureCount the limit of the feature IDs. A cluster uses the highest, so that a copy applies the rows of a feature before it knows the feature.
  * @param hasOptimizerState true on trainers; adds the optimizer state, the event count and the update time to each row
  * @param rowsPerPage the unit in which a segment allocates memory; no position or format depends on it
  */

@@ -19,7 +19,7 @@ public record TableSettings(int segmentCount, long maxRows, long maxMemoryBytes,
         UpdateEncoding encoding = switch (encodingName) {
             // INT2 keeps only a row's last bias precise. The others would share the scale of the embedding, and
             // oscillate.
-            case "int2" -> Schema.fromConfig(config).biasCount() > 1 ? UpdateEncoding.INT4 : UpdateEncoding.INT2;
+            case "int2" -> config.getList("model.objectives").size() > 1 ? UpdateEncoding.INT4 : UpdateEncoding.INT2;
             case "int4" -> UpdateEncoding.INT4;
             case "int8" -> UpdateEncoding.INT8;
             case "absolute" -> UpdateEncoding.ABSOLUTE;
@@ -46,7 +46,7 @@ public record TableSettings(int segmentCount, long maxRows, long maxMemoryBytes,
      */
     public TableLayout createLayout(Schema schema, boolean hasOptimizerState) {
         var layout =
-                new TableLayout(schema.getTableDimension(), Schema.MAX_FEATURE_COUNT, segmentCount, hasOptimizerState);
+                new TableLayout(schema.getTableDimension(), schema.getFeatureCount(), segmentCount, hasOptimizerState);
         return maxMemoryBytes == 0 ? layout : layout.withPagesFor(maxMemoryBytes / 2 / schema.shardCount());
     }
 }

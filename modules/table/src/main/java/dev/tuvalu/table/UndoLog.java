@@ -3,7 +3,6 @@ package dev.tuvalu.table;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.table.memory.RowFormat;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -12,8 +11,6 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Entries are addressed by a sequence number that never wraps. A reader's copy of the entries from some sequence on
  * is valid only if {@link #retainsEntries} is true afterwards.
- *
- * <p>A step starts with its updates, in ascending order of their positions. A reader that overlapped only with those finds its rows by a binary search.
  */
 public final class UndoLog {
     /** An end sequence at which no entry is retained. */
@@ -21,7 +18,6 @@ public final class UndoLog {
 
     private final RowFormat format;
     private final int mask;
-    private final int[] positions;
     private final long[] ids;
     private final byte[] features;
     private final boolean[] presence;
@@ -31,8 +27,8 @@ public final class UndoLog {
     /** The end of the entries that are being written, which overwrite the oldest ones. */
     private final AtomicLong reservedSequence = new AtomicLong();
 
-    /** The entries after this sequence are updates of one step. */
-    private final AtomicLong lastUnsortedSequence = new AtomicLong(-1);
+    /** The sequence of the first entry of the latest block that may insert or remove rows. */
+    private final AtomicLong keyChangeSequence = new AtomicLong(-1);
 
     private volatile boolean growthRequested;
 
@@ -40,7 +36,6 @@ public final class UndoLog {
     UndoLog(RowFormat format, int capacity) {
         this.format = format;
         this.mask = capacity - 1;
-        this.positions = new int[capacity];
         this.ids = new long[capacity];
         this.features = new byte[capacity];
         this.presence = new boolean[capacity];
@@ -63,52 +58,24 @@ public final class UndoLog {
         publishEntries(sequence + 1);
     }
 
-    /** Records the current values of the first {@code count} of {@code rows}, which are resident at {@code rowPositions}. */
-    public void appendEntries(long[] rows, int[] rowPositions, int count) {
+    /** Records the current values of the first {@code count} of {@code rows}, which are resident. */
+    public void appendEntries(long[] rows, int count) {
         long sequence = reserveEntries(count);
         for (int index = 0; index < count; index++) {
             long row = rows[index];
-            int entry = ((int) sequence + index) & mask;
-            positions[entry] = rowPositions[index];
-            writeEntry(entry, format.getFeature(row), format.getId(row), row);
+            writeEntry(((int) sequence + index) & mask, format.getFeature(row), format.getId(row), row);
         }
         publishEntries(sequence + count);
     }
 
-    /** Must precede the entries of a step. */
-    void startStep() {
-        lastUnsortedSequence.setRelease(Math.max(lastUnsortedSequence.getPlain(), endSequence.getPlain() - 1));
-    }
-
     /** Must precede the entries of rows that are inserted or removed, which changes the index. */
     public void recordKeyChange() {
-        lastUnsortedSequence.setRelease(endSequence.getPlain());
+        keyChangeSequence.setRelease(endSequence.getPlain());
     }
 
-    /** Returns whether the entries from the read view at {@code startSequence} on are updates of one step, which move no row. */
-    boolean hasOnlySortedUpdates(long startSequence) {
-        return lastUnsortedSequence.getAcquire() < startSequence;
-    }
-
-    /**
-     * Searches {@code entryCount} sorted updates from {@code startSequence}, at least one, for the first {@code count} {@code rowPositions}. Sets
-     * {@code offsets} to the offset of each one's entry from the start, or to -1. The searches advance together, so that their cache misses overlap.
-     */
-    void findUpdates(long startSequence, int entryCount, int[] rowPositions, int[] offsets, int count) {
-        int start = (int) startSequence;
-        Arrays.fill(offsets, 0, count, 0);
-        for (int length = entryCount; length > 1; length -= length / 2) {
-            int half = length / 2;
-            for (int index = 0; index < count; index++) {
-                long difference = (long) rowPositions[index] - positions[(start + offsets[index] + half) & mask];
-                offsets[index] += half & ~(int) (difference >> 63);
-            }
-        }
-        for (int index = 0; index < count; index++) {
-            if (positions[(start + offsets[index]) & mask] != rowPositions[index]) {
-                offsets[index] = -1;
-            }
-        }
+    /** Returns whether the writer may have inserted or removed a row since {@code startSequence}. */
+    boolean hasKeyChanges(long startSequence) {
+        return keyChangeSequence.getAcquire() >= startSequence;
     }
 
     /** Makes every read that started with this log start again. The writer does not append afterwards. */

@@ -66,9 +66,9 @@ class CorruptInputTest {
     @Test
     void rejectsNewerFormatVersions() {
         verifyStepRejected(
-                replaceChecksum(ByteString.copyFrom(new byte[] {5}).concat(rows.substring(1))),
+                replaceChecksum(ByteString.copyFrom(new byte[] {4}).concat(rows.substring(1))),
                 optimizer,
-                "format version is 5; expected 1 to 4");
+                "format version is 4; expected 1 to 3");
         verifySegmentRejected(
                 replaceChecksum(ByteString.copyFrom(new byte[] {3}).concat(segment.substring(1))),
                 "format version is 3; expected 1 to 2");

@@ -52,9 +52,7 @@ public final class TestShard implements AutoCloseable {
                 ImmutableSortedMap.of(),
                 dimension,
                 1,
-                1,
-                1,
-                0);
+                1);
         this.settings = settings;
         owner = ShardTable.createEmpty(settings.createLayout(schema, true), memory);
         replica = ShardTable.createEmpty(settings.createLayout(schema, false), memory);

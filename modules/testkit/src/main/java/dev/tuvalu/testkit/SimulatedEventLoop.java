@@ -49,12 +49,11 @@ final class SimulatedEventLoop implements EventLoop {
         this.clockOriginNanos = clockOriginNanos;
     }
 
-    /** The clocks of two processes differ by up to an hour, unless the simulator synchronizes them. */
+    /** The clocks of two processes differ by up to an hour. */
     @Override
     public long getUnixMillis() {
-        long offsetNanos =
-                simulator.hasSynchronizedClocks() ? 0 : Math.floorMod(clockOriginNanos, TimeUnit.HOURS.toNanos(1));
-        return TimeUnit.NANOSECONDS.toMillis(offsetNanos + simulator.getNanos());
+        return TimeUnit.NANOSECONDS.toMillis(
+                Math.floorMod(clockOriginNanos, TimeUnit.HOURS.toNanos(1)) + simulator.getNanos());
     }
 
     @Override

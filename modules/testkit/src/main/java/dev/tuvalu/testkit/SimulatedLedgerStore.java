@@ -61,6 +61,10 @@ public final class SimulatedLedgerStore {
         return List.copyOf(getLedger(ledgerId).getCommittedEntries());
     }
 
+    public boolean isOpen(long ledgerId) {
+        return getLedger(ledgerId).isOpen();
+    }
+
     /** Returns the size of the committed entries of the ledgers that have not been deleted. */
     public long getStoredBytes() {
         return ledgers.stream()

@@ -103,11 +103,6 @@ public final class SimulatedProcess {
         restart();
     }
 
-    /** Sets the configuration of later starts. */
-    public void setConfig(Config newConfig) {
-        config = newConfig;
-    }
-
     /** Suspends every loop of a live process. Its clock keeps advancing, and its messages and timers accumulate. */
     public void pause() {
         setPaused(true);

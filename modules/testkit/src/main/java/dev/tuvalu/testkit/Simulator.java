@@ -34,7 +34,6 @@ public final class Simulator {
     private final SimulatedLedgerStore ledgerStore;
     private long nanos;
     private long eventCount;
-    private boolean hasSynchronizedClocks;
 
     public Simulator(long seed) {
         this.seed = seed;
@@ -55,15 +54,6 @@ public final class Simulator {
         processes.add(process);
         process.restart();
         return process;
-    }
-
-    /** Makes {@link #getNanos} the wall clock of every process. */
-    public void synchronizeClocks() {
-        hasSynchronizedClocks = true;
-    }
-
-    boolean hasSynchronizedClocks() {
-        return hasSynchronizedClocks;
     }
 
     public List<SimulatedProcess> listProcesses() {

@@ -2,9 +2,7 @@ package dev.tuvalu.testkit;
 
 import dev.tuvalu.api.TuvaluException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -23,7 +21,6 @@ public final class StoreConditions {
     private final Simulator simulator;
     private final Set<String> disconnectedNames = new HashSet<>();
     private final Set<String> suspendedNames = new HashSet<>();
-    private final Map<String, Duration> extraDelaysByName = new HashMap<>();
     private boolean unavailable;
     private double failureProbability;
     private long minDelayNanos = 200_000;
@@ -38,11 +35,6 @@ public final class StoreConditions {
     public void setDelayRange(Duration minDelay, Duration maxDelay) {
         minDelayNanos = minDelay.toNanos();
         maxDelayNanos = maxDelay.toNanos();
-    }
-
-    /** Delays each response to one process. */
-    public void setExtraDelay(SimulatedProcess process, Duration delay) {
-        extraDelaysByName.put(process.getName(), delay);
     }
 
     public void setFailureProbability(double failureProbability) {
@@ -118,10 +110,7 @@ public final class StoreConditions {
 
     private void sendResponse(Client client, CompletableFuture<?> result, Runnable completion) {
         if (isReachable(client)) {
-            long extraNanos =
-                    extraDelaysByName.getOrDefault(client.name(), Duration.ZERO).toNanos();
-            simulator.scheduleNanos(
-                    drawDelayNanos() + extraNanos, () -> client.ioLoop().execute(completion));
+            simulator.scheduleNanos(drawDelayNanos(), () -> client.ioLoop().execute(completion));
         } else {
             scheduleTimeout(client, result);
         }

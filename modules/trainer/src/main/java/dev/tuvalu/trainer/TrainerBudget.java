@@ -23,8 +23,7 @@ public record TrainerBudget(
         long resendBufferBytes,
         long stallBufferBytes,
         long maxStepRows) {
-    /** A worker trains at most this many batches in the time of one pull, which can take 90 ms on a saturated network. */
-    private static final int MAX_BATCHES_IN_FLIGHT = 8;
+    private static final int MAX_BATCHES_IN_FLIGHT = 4;
 
     private static final int MAX_BATCH_EVENTS = 8192;
 

@@ -36,9 +36,7 @@ public record TrainerContext(
         TrainerSettings settings,
         Supplier<ModelSettings> modelSettingsSupplier,
         IntFunction<FreshnessProof> proofsByShard,
-        IntFunction<@Nullable ShardReadView> viewsByShard,
-        BacklogMonitor backlog,
-        StageQueue stageQueue) {
+        IntFunction<@Nullable ShardReadView> viewsByShard) {
     /** The stream from a worker to an owner. */
     public static final RpcMethod<Push, PushProgress> PUSH =
             new RpcMethod<>("Push", Push.parser(), PushProgress.parser(), RpcMethod.TrafficClass.STREAM);
@@ -77,16 +75,12 @@ public record TrainerContext(
                 settings,
                 modelSettings(),
                 getSchema(),
-                countWorkers(placement),
+                placement.getPartitionsList().stream()
+                        .filter(partition -> partition.getWorker().equals(node.name()))
+                        .count(),
                 placement.getShardsList().stream()
                         .filter(shard -> shard.getOwner().equals(node.name()))
                         .count());
-    }
-
-    private int countWorkers(Placement placement) {
-        return (int) placement.getPartitionsList().stream()
-                .filter(partition -> partition.getWorker().equals(node.name()))
-                .count();
     }
 
     /** Lists the trainers of a shard, the owner first. */

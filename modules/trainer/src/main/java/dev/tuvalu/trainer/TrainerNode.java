@@ -12,10 +12,8 @@ import dev.tuvalu.core.runtime.LoopBalancer;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.service.RowService;
 import dev.tuvalu.core.storage.Storage;
-import dev.tuvalu.log.LogSettings;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.shard.DiskFailureMonitor;
-import dev.tuvalu.shard.HistorySource;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardDiskSizes;
 import dev.tuvalu.shard.ShardStore;
@@ -66,9 +64,7 @@ public final class TrainerNode {
                 TrainerSettings.fromConfig(node.config()),
                 node.liveConfig().followConfig(ModelSettings::fromConfig),
                 this::getProof,
-                store::findReadView,
-                new BacklogMonitor(node.getNanos()),
-                new StageQueue(node.getModelLoops()));
+                store::findReadView);
         this.logServer = new DeltaLogServer(node.transport());
         this.memory = memory;
         this.diskSampler = new DiskSampler(node.getNanos());
@@ -80,11 +76,8 @@ public final class TrainerNode {
     public void start() {
         reader.start();
         StepServer.registerAcceptor(node.transport(), store::findCopy);
-        SegmentServer.registerHandler(node, store, () -> context.backlog().hasBacklog(node.getNanos()));
-        Runnable registerGauges =
-                () -> quality.registerGauges(node.metrics(), node.schema().objectives());
-        registerGauges.run();
-        context.cluster().addListener(registerGauges);
+        SegmentServer.registerHandler(node, store);
+        quality.registerGauges(node.metrics());
         context.cluster().addListener(this::applyPlacement);
     }
 
@@ -94,10 +87,6 @@ public final class TrainerNode {
 
     public DeltaLogServer getLogServer() {
         return logServer;
-    }
-
-    public HistorySource getHistorySource() {
-        return new HistorySource(store, context.storage(), LogSettings.fromConfig(node.config()));
     }
 
     public ShardStore getStore() {
@@ -278,9 +267,6 @@ public final class TrainerNode {
         if (worker != null) {
             worker.getLoop().execute(() -> {
                 worker.stop();
-                if (!workers.containsKey(partition)) {
-                    quality.removePartition(partition);
-                }
                 if (workers.isEmpty()) {
                     quality.clear();
                 }

@@ -13,7 +13,7 @@ final class TrainerBudgetTest {
     private static final long SMALLEST_DEFAULT_HEAP_BYTES = 1536L << 20;
 
     @ParameterizedTest
-    @CsvSource({"1, 8", "2, 7", "4, 3", "12, 1"})
+    @CsvSource({"2, 4", "4, 3", "12, 1"})
     void moreWorkersReduceTheBatchesInFlightInsteadOfTheirSize(int workerCount, int expectedBatchCount) {
         Config config = ConfigFactory.defaultReference();
 

@@ -71,9 +71,7 @@ public final class TrainerFixture {
                 TrainerSettings.fromConfig(config),
                 node.liveConfig().followConfig(ModelSettings::fromConfig),
                 _ -> new FreshnessProof(0, node.getNanos(), node.getNanos()),
-                _ -> null,
-                new BacklogMonitor(node.getNanos()),
-                new StageQueue(node.getModelLoops()));
+                _ -> null);
     }
 
     /** Makes the peer accept the streams of {@code method}, and returns the growing list of them. */

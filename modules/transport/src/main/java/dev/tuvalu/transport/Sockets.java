@@ -83,16 +83,6 @@ final class Sockets implements AutoCloseable {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    /**
-     * Makes Linux acknowledge every second message of a one-way stream, instead of each one. The kernel resets this option whenever
-     * its acknowledgement timer expires, so it must be set after each read. See journal/replica-cpu.md.
-     */
-    static void delayAcknowledgements(Channel channel) {
-        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
-            socket.config().setTcpQuickAck(false);
-        }
-    }
-
     EventLoop selectLoop() {
         return loops.next();
     }

@@ -109,19 +109,6 @@ public final class LocalCluster {
                 .withValue("cluster.coordinators", ConfigValueFactory.fromIterable(coordinators));
     }
 
-    /** Refuses a key of {@code supplied} that the nodes do not compare with the cluster's, and that differs from the stored one. */
-    public void checkSchemaFile(Config supplied) {
-        StoredConfig.checkNodeKeys(directory, supplied);
-    }
-
-    /** Replaces the features and objectives of the configuration with which nodes start by those of {@code supplied}. */
-    public void storeSchema(Config supplied) throws IOException {
-        directory.runLocked(() -> {
-            StoredConfig.storeSchema(directory, supplied);
-            return true;
-        });
-    }
-
     public List<LocalNode> listNodes() throws IOException {
         return ClusterFile.readFile(directory).nodes();
     }

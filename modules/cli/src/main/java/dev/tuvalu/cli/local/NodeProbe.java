@@ -142,7 +142,7 @@ public final class NodeProbe {
 
     /** Calls the node once, on a new connection, which no earlier failure has put into reconnection backoff. */
     @SuppressWarnings("FutureReturnValueIgnored") // The dependent stage only closes the client.
-    public static <R> CompletableFuture<R> callNode(
+    private static <R> CompletableFuture<R> callNode(
             String url, ClientSettings settings, Function<NodeClient, CompletableFuture<R>> call) {
         NodeClient client = NodeClient.connect(url, settings);
         CompletableFuture<R> response = call.apply(client);

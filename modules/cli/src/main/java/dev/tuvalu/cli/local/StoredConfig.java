@@ -9,11 +9,7 @@ import com.google.common.collect.Sets;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigRenderOptions;
 import com.typesafe.config.ConfigResolveOptions;
-import com.typesafe.config.ConfigUtil;
 import com.typesafe.config.ConfigValueFactory;
-import dev.tuvalu.controller.membership.SharedSettings;
-import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.core.data.SchemaParser;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.node.Configuration;
 import dev.tuvalu.node.StoredSchema;
@@ -47,9 +43,6 @@ final class StoredConfig {
             "security.tls.trust_store",
             "security.tls.password_file");
 
-    private static final ImmutableList<String> SCHEMA_PATHS =
-            ImmutableList.of("model", "features", "feature_defaults", "objectives");
-
     private StoredConfig() {}
 
     /** Returns the configuration that the nodes run with, apart from their own addresses. */
@@ -70,16 +63,6 @@ final class StoredConfig {
                 ? parseStoredKeys(directory)
                 : MachineDefaults.selectDefaults(Runtime.getRuntime().availableProcessors());
         Config merged = supplied.withFallback(stored);
-        for (String key : existing ? StoredSchema.LIST_KEYS : List.<String>of()) {
-            // A file from before a schema change still starts the cluster.
-            Config resolved = merged.resolve(ConfigResolveOptions.defaults().setAllowUnresolved(true));
-            if (stored.hasPath(key)
-                    && stored.hasPath(StoredSchema.BIAS_COUNT_KEY)
-                    && stored.getInt(StoredSchema.BIAS_COUNT_KEY) > 0
-                    && StoredSchema.isPrefix(resolved.getStringList(key), stored.getStringList(key))) {
-                merged = merged.withValue(key, stored.getValue(key));
-            }
-        }
         merged = makePathsAbsolute(
                 merged.resolveWith(completeConfig(directory, merged), ConfigResolveOptions.defaults()));
         for (String key : PER_NODE_KEYS) {
@@ -95,48 +78,9 @@ final class StoredConfig {
                 merged = merged.withValue(key, updated.getValue(key));
             }
         }
-        writeKeys(directory, merged);
-    }
-
-    static void checkNodeKeys(ClusterDirectory directory, Config supplied) {
-        Map<String, String> storedValues = renderValues(loadConfig(directory));
-        renderValues(makePathsAbsolute(supplied))
-                .forEach((key, value) -> checkArgument(
-                        SCHEMA_PATHS.contains(ConfigUtil.splitPath(key).getFirst())
-                                || !SharedSettings.listRoles(key).isEmpty()
-                                || value.equals(storedValues.get(key)),
-                        "%s is %s, but the cluster has %s; a schema change only appends features and objectives, and changes enabled",
-                        key,
-                        value,
-                        storedValues.get(key)));
-    }
-
-    static void storeSchema(ClusterDirectory directory, Config supplied) {
-        Config stored = parseStoredKeys(directory);
-        Config file = Configuration.completeConfig(supplied);
-        Schema before = Schema.fromConfig(completeConfig(directory, stored));
-        Config merged = file.withOnlyPath("objectives")
-                .withFallback(supplied.withOnlyPath("feature_defaults"))
-                .withFallback(stored)
-                .withValue(StoredSchema.BIAS_COUNT_KEY, ConfigValueFactory.fromAnyRef(before.biasCount()));
-        for (String key : StoredSchema.LIST_KEYS) {
-            merged = merged.withValue(key, file.getValue(key));
-        }
-        for (String name : file.getStringList("model.features")) {
-            String path = "features." + name;
-            merged = file.withOnlyPath(path)
-                    .withFallback(merged)
-                    .withValue(
-                            path + ".enabled",
-                            SchemaParser.getFeatureConfig(file, name).getValue("enabled"));
-        }
-        writeKeys(directory, merged);
-    }
-
-    private static void writeKeys(ClusterDirectory directory, Config keys) {
         SecretFiles.writePrivateFile(
                 directory.getConfigFile(),
-                keys.root()
+                merged.root()
                         .render(ConfigRenderOptions.concise().setFormatted(true).setJson(false)));
     }
 

@@ -12,13 +12,12 @@ import dev.tuvalu.controller.proto.HeartbeatResponse;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.cluster.ClusterView;
-import dev.tuvalu.core.proto.AppliedSchema;
-import dev.tuvalu.core.proto.ClusterRecord;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.proto.VersionState;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LiveConfig;
 import dev.tuvalu.core.runtime.NodeContext;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
@@ -40,15 +39,10 @@ public final class MembershipClient {
     /** The fraction of the failure timeout after which a node votes, so that a takeover precedes any expiry. */
     private static final double VOTE_THRESHOLD = 0.7;
 
-    /** A finalization or a schema change must not take effect long after its command has ended. */
-    private static final Duration REQUEST_DURATION = Duration.ofSeconds(1);
-
-    /** Covers the requests that were validated under the previous schema, and whose errors are not sent yet. */
-    private static final Duration SCHEMA_SETTLING_DELAY = Duration.ofMillis(250);
+    /** A refused finalization must not take effect later, when its last blocking node has been upgraded. */
+    private static final Duration VERSION_REQUEST_DURATION = Duration.ofSeconds(1);
 
     private record VersionRequest(int version, long endNanos) {}
-
-    private record SchemaRequest(AppliedSchema schema, long endNanos) {}
 
     private final NodeContext context;
     private final EventLoop loop;
@@ -68,16 +62,10 @@ public final class MembershipClient {
     private ByteString storedPlan = ByteString.EMPTY;
     private long refusedVersion;
     private volatile long controllerResponseNanos;
-
-    /** When the latest heartbeat was sent whose response showed that this node has the acting controller's plan. */
-    private volatile long planProvedNanos;
-
-    private volatile long schemaChangedNanos;
     private volatile boolean drainRequested;
     private volatile boolean stopRequested;
     private volatile VersionState versions = VersionState.getDefaultInstance();
     private volatile VersionRequest versionRequest = new VersionRequest(0, 0);
-    private volatile SchemaRequest schemaRequest = new SchemaRequest(AppliedSchema.getDefaultInstance(), 0);
 
     /** Creates a client that calls {@code reportSupplier} on the control loop before each heartbeat. */
     public MembershipClient(
@@ -99,9 +87,7 @@ public final class MembershipClient {
         this.silence = new ControllerSilence(getMaxSilence(settings));
         // A replica whose loop hangs falls behind, and reports that it is not ready.
         this.watchdog = new LoopWatchdog(
-                self.getRole() == Role.INGEST || self.getRole() == Role.TRAINER
-                        ? context.getAllDataLoops()
-                        : List.of());
+                self.getRole() == Role.INGEST || self.getRole() == Role.TRAINER ? context.dataLoops() : List.of());
         this.prober = new PeerProber(loop, cluster, settings, () -> sendHeartbeats(controllerAddresses));
     }
 
@@ -111,9 +97,6 @@ public final class MembershipClient {
         loop.execute(() -> {
             heartbeat.setIncarnation(loop.getRandom().nextLong());
             controllerResponseNanos = loop.getNanos();
-            planProvedNanos =
-                    loop.getNanos() - settings.getTimeout(self.getRole()).toNanos();
-            schemaChangedNanos = planProvedNanos;
             Gauge.builder(
                             "tuvalu.controller.silence",
                             () -> getControllerResponseAge().toNanos() / 1e9)
@@ -132,23 +115,8 @@ public final class MembershipClient {
 
     /** Asks the controller to finalize {@code version}. The caller repeats the request until the placement has it. */
     public void requestVersion(int version) {
-        versionRequest = new VersionRequest(version, loop.getNanos() + REQUEST_DURATION.toNanos());
+        versionRequest = new VersionRequest(version, loop.getNanos() + VERSION_REQUEST_DURATION.toNanos());
         loop.execute(() -> sendHeartbeats(controllerAddresses));
-    }
-
-    /** Asks the controller for {@code schema}. The caller repeats the request until the placement has it. */
-    public void requestSchema(AppliedSchema schema) {
-        schemaRequest = new SchemaRequest(schema, loop.getNanos() + REQUEST_DURATION.toNanos());
-        loop.execute(() -> sendHeartbeats(controllerAddresses));
-    }
-
-    /** Returns false if the cluster may have dropped this node from the placement, and changed the schema without it. */
-    public boolean hasCurrentSchema() {
-        return plan.placement().hasRecord()
-                && cluster.getView().findMember(self.getName()) != null
-                && loop.getNanos() - planProvedNanos
-                        < VOTE_THRESHOLD * settings.getTimeout(self.getRole()).toNanos()
-                && loop.getNanos() - schemaChangedNanos >= SCHEMA_SETTLING_DELAY.toNanos();
     }
 
     /** Returns the highest cluster versions of the plans that this process has applied. */
@@ -261,7 +229,7 @@ public final class MembershipClient {
         }
         ClusterVersions.checkSupport(self.getRelease(), decoded.placement().getVersions());
         versions = ClusterVersions.mergeStates(versions, decoded.placement().getVersions());
-        ClusterRecord previous = plan.placement().getRecord();
+        Map<String, String> previousSettings = plan.placement().getRecord().getSettingsMap();
         plan = decoded;
         storedPlan = bytes;
         recordControllerResponse();
@@ -269,15 +237,10 @@ public final class MembershipClient {
             // No work starts before the shared settings are known. The controller's next version has them.
             return;
         }
-        ClusterRecord record = decoded.placement().getRecord();
-        boolean changesSchema = record.getAppliedSchema().getVersion()
-                != previous.getAppliedSchema().getVersion();
-        if (changesSchema) {
-            schemaChangedNanos = loop.getNanos();
-        }
-        if (changesSchema || !record.getSettingsMap().equals(previous.getSettingsMap())) {
-            AppliedSchemas.updateConfig(
-                    context.liveConfig(), self.getRole(), record.getSettingsMap(), record.getAppliedSchema());
+        Map<String, String> clusterSettings = decoded.placement().getRecord().getSettingsMap();
+        if (!clusterSettings.equals(previousSettings)) {
+            LiveConfig config = context.liveConfig();
+            config.updateConfig(SharedSettings.applyValues(config.getOwnConfig(), self.getRole(), clusterSettings));
         }
         var view = new ClusterView(decoded.placement());
         removedMembers.removeIf(name -> !isRemovable(name, view));
@@ -300,7 +263,7 @@ public final class MembershipClient {
     }
 
     private void sendHeartbeats(List<String> addresses) {
-        NodeReport report = addProposedSchema(reportSupplier.get());
+        NodeReport report = reportSupplier.get();
         long responseAgeNanos = loop.getNanos() - controllerResponseNanos;
         silence.describeOutage(heartbeat, loop.getNanos());
         VersionRequest requested = versionRequest;
@@ -336,18 +299,6 @@ public final class MembershipClient {
         }
     }
 
-    private NodeReport addProposedSchema(NodeReport report) {
-        AppliedSchema schema = context.liveConfig().getAppliedSchema();
-        SchemaRequest requested = schemaRequest;
-        if (requested.endNanos() - loop.getNanos() > 0) {
-            schema = AppliedSchemas.selectLater(schema, requested.schema());
-        }
-        return schema.getVersion()
-                        > plan.placement().getRecord().getAppliedSchema().getVersion()
-                ? report.toBuilder().setProposedSchema(schema).build()
-                : report;
-    }
-
     private void handleResponse(String address, HeartbeatResponse response, long sentNanos) {
         if (!response.getClusterId().equals(heartbeat.getClusterId())) {
             foreignCoordinators.addCoordinator(address, response.getClusterId(), heartbeat.getClusterId());
@@ -364,7 +315,10 @@ public final class MembershipClient {
             cluster.getClock().recordSample(sentNanos, roundTripNanos, response.getReceivedNanos());
             recordControllerResponse();
         }
-        if (!response.getStoredPlan().isEmpty() && response.getPlacementVersion() > getKnownVersion()) {
+        if (response.getStoredPlan().isEmpty()) {
+            return;
+        }
+        if (response.getPlacementVersion() > getKnownVersion()) {
             try {
                 applyStoredPlan(response.getStoredPlan());
             } catch (TuvaluException error) {
@@ -372,15 +326,8 @@ public final class MembershipClient {
                 LOGGER.error("Keeping placement version {}: {}", plan.getVersion(), error.getMessage());
             }
         }
-        if (response.getActing()
-                && response.getPlacementVersion() == plan.getVersion()
-                && sentNanos - planProvedNanos > 0) {
-            planProvedNanos = sentNanos;
-        }
-        if (!response.getStoredPlan().isEmpty()) {
-            // The controller needs a pending request with which to send the next placement.
-            sendHeartbeats(List.of(address));
-        }
+        // The controller needs a pending request with which to send the next placement.
+        sendHeartbeats(List.of(address));
     }
 
     private long getKnownVersion() {

@@ -5,7 +5,6 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeMultimap;
-import dev.tuvalu.core.proto.AppliedSchema;
 import dev.tuvalu.core.proto.ClusterRecord;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
@@ -13,7 +12,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,15 +30,11 @@ public final class SettingsAgreement {
     private SettingsAgreement() {}
 
     /**
-     * Sets the settings, their differences and the applied schema in {@code record}, which already lists the missing members.
+     * Sets the settings, their differences and the removed actions in {@code record}, which already lists the missing members.
      *
-     * @param stored has the values in effect so far, and the differences of the missing members
+     * @param previous has the values in effect so far, and the differences of the missing members
      */
-    public static void updateSettings(ClusterRecord stored, List<LiveNode> nodes, ClusterRecord.Builder record) {
-        ClusterRecord previous = acceptProposedSchema(stored, nodes);
-        if (previous.hasAppliedSchema()) {
-            record.setAppliedSchema(previous.getAppliedSchema());
-        }
+    public static void updateSettings(ClusterRecord previous, List<LiveNode> nodes, ClusterRecord.Builder record) {
         Table<String, String, String> rememberedValues = HashBasedTable.create();
         for (ClusterRecord.SettingDifference difference : previous.getSettingDifferencesList()) {
             difference
@@ -63,19 +57,11 @@ public final class SettingsAgreement {
                 .forEach(node -> rolledBackRoles.add(node.getMember().getRole()));
         for (String key : keys) {
             String value = previous.getSettingsOrDefault(key, SharedSettings.UNSET);
-            Set<Role> roles = previous.hasAppliedSchema() && AppliedSchemas.isSchemaKey(key)
-                    ? Set.of()
-                    : SharedSettings.listRoles(key);
+            Set<Role> roles = SharedSettings.listRoles(key);
             TreeMultimap<String, String> nodesByValue = TreeMultimap.create();
             for (LiveNode node : nodes) {
                 if (roles.contains(node.getMember().getRole())) {
-                    // A file from before a schema change says nothing about the appended features.
-                    Map<String, String> values = node.getReport().getSettingsMap();
-                    nodesByValue.put(
-                            previous.hasAppliedSchema() && AppliedSchemas.isUnlistedKey(values, key)
-                                    ? value
-                                    : values.getOrDefault(key, SharedSettings.UNSET),
-                            node.getName());
+                    nodesByValue.put(node.getReport().getSettingsOrDefault(key, SharedSettings.UNSET), node.getName());
                 }
             }
             for (Member member : record.getMissingMembersList()) {
@@ -92,19 +78,6 @@ public final class SettingsAgreement {
             }
             addSetting(key, value, nodesByValue, record);
         }
-    }
-
-    /** Of two concurrent proposals, which have the same version, only one takes effect. */
-    private static ClusterRecord acceptProposedSchema(ClusterRecord record, List<LiveNode> nodes) {
-        AppliedSchema schema = nodes.stream()
-                .map(node -> node.getReport().getProposedSchema())
-                .reduce(record.getAppliedSchema(), AppliedSchemas::selectLater);
-        return schema.getVersion() == record.getAppliedSchema().getVersion()
-                ? record
-                : record.toBuilder()
-                        .setAppliedSchema(schema)
-                        .putAllSettings(AppliedSchemas.mergeValues(record.getSettingsMap(), schema))
-                        .build();
     }
 
     private static void addSetting(

@@ -73,7 +73,7 @@ public final class SharedSettings {
     private SharedSettings() {}
 
     /** Returns the roles whose nodes must agree on the key; none for a key that is not shared. */
-    public static Set<Role> listRoles(String key) {
+    static Set<Role> listRoles(String key) {
         return findRule(key).map(Rule::roles).orElse(ImmutableSet.of());
     }
 
@@ -119,26 +119,17 @@ public final class SharedSettings {
 
     /**
      * Replaces the role's shared values by the cluster's, those of ingest nodes, which every role publishes in topologies and
-     * snapshots, the {@link #HEARTBEAT_KEYS}, the {@link #REACTION_KEYS} and those of {@link AppliedSchemas}. An action, or a feature's or objective's key, that the cluster lacks is removed.
+     * snapshots, the {@link #HEARTBEAT_KEYS} and the {@link #REACTION_KEYS}. An action, or a feature's or objective's key, that the cluster lacks is removed.
      * Any other key that it lacks comes from a later release, and keeps the node's value.
      */
     static Config applyValues(Config ownConfig, Role role, Map<String, String> clusterValues) {
         Config config = ownConfig;
-        // An appended feature then takes only the keys that differ from its defaults, as it does from a file.
-        for (String key :
-                Sets.intersection(ImmutableSet.of("model.features", "model.objectives"), clusterValues.keySet())) {
-            config = ConfigFactory.parseString(key + "=" + clusterValues.get(key))
-                    .withFallback(config);
-        }
-        Map<String, String> ownValues = listValues(ownConfig);
         Predicate<String> isUsed = key -> listRoles(key).contains(role)
-                || AppliedSchemas.isSchemaKey(key)
-                || AppliedSchemas.isUnlistedKey(ownValues, key)
                 || listRoles(key).contains(Role.INGEST)
                 || HEARTBEAT_KEYS.matcher(key).matches()
                 || REACTION_KEYS.matcher(key).matches();
         var difference = Maps.difference(
-                Maps.filterKeys(listValues(config), isUsed),
+                Maps.filterKeys(listValues(ownConfig), isUsed),
                 Maps.filterKeys(ImmutableSortedMap.copyOf(clusterValues), isUsed));
         for (String key : Sets.union(
                 difference.entriesOnlyOnRight().keySet(),

@@ -19,11 +19,6 @@ public record TokenIssuer(long clusterTag, boolean hasUntaggedTokens, int partit
         return token.withClusterTag(clusterTag).encode();
     }
 
-    /** Returns the token of a public barrier. See {@link Token#isDenseRequired} for the largest number of partitions. */
-    public String encodeBarrier(Token token) {
-        return encodeToken(partitionCount > Token.MAX_PARTITION ? token : token.withDenseRequired());
-    }
-
     /** Returns no value for a token of another cluster. Throws {@code INVALID_ARGUMENT} for a malformed one. */
     public Optional<Token> parseToken(String text, String fieldName) {
         Token token = Token.parse(text, fieldName);

@@ -18,23 +18,15 @@ public final class EventBatch {
 
     private final EventLabels labels = new EventLabels();
 
-    /** The objectives of a batch without an {@code objective_count}. */
-    private final int biasCount;
-
     /** Creates a batch in which every feature has one ID per event. */
     public EventBatch(int featureCount) {
-        this(featureCount, 1);
-    }
-
-    private EventBatch(int featureCount, int biasCount) {
-        this.biasCount = biasCount;
         columns = new long[featureCount][0];
         columnSizes = new int[featureCount];
         idStarts = new int[featureCount][];
     }
 
     public EventBatch(Schema schema) {
-        this(schema.getFeatureCount(), schema.biasCount());
+        this(schema.getFeatureCount());
         for (int feature = 0; feature < idStarts.length; feature++) {
             if (schema.getFeature(feature).hasVariableIdCount()) {
                 idStarts[feature] = new int[1];
@@ -99,11 +91,6 @@ public final class EventBatch {
             int precedingIdCount = fromIndex;
             int followingIdCount = eventCount - toIndex;
             int[] starts = reserveStarts(feature, toIndex - fromIndex);
-            if (starts != null && !idCounts.hasRemaining()) {
-                // The feature was appended after the batch was logged.
-                Arrays.fill(starts, size + 1, newSize + 1, starts[size]);
-                continue;
-            }
             if (starts != null) {
                 precedingIdCount = sumNextCounts(idCounts, fromIndex);
                 for (int event = size; event < newSize; event++) {
@@ -117,7 +104,7 @@ public final class EventBatch {
             ids.position(ids.position() + followingIdCount);
             columnSizes[feature] += idCount;
         }
-        labels.addRange(batch, fromIndex, toIndex, Math.max(biasCount, batch.getObjectiveCount()));
+        labels.addRange(batch, fromIndex, toIndex);
     }
 
     private static int sumNextCounts(ShortBuffer idCounts, int eventCount) {

@@ -3,12 +3,8 @@ package dev.tuvalu.core.data;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.core.proto.StoredBatch;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
 
 /**
  * A growable list of the labels and weights of events. A label is from 0 to 1, so an amount has been divided by its {@code max_value}. In a mask,
@@ -64,15 +60,11 @@ public final class EventLabels {
         lateEvents.or(source.lateEvents);
     }
 
-    /** Omits the labels from the objective {@code objectiveCount} on. */
-    void addRange(StoredBatch batch, int fromIndex, int toIndex, int objectiveCount) {
+    void addRange(StoredBatch batch, int fromIndex, int toIndex) {
         int count = toIndex - fromIndex;
         reserveEvents(size + count);
         batch.getLabels().substring(fromIndex, toIndex).copyTo(positiveMasks, size);
         copyColumn(batch.getOmittedLabels(), fromIndex, toIndex, omittedMasks, (byte) 0);
-        for (int event = size; event < size + count; event++) {
-            omittedMasks[event] |= (byte) (-1 << objectiveCount);
-        }
         copyColumn(batch.getActionKinds(), fromIndex, toIndex, actionKinds, ActionKind.NONE.getCode());
         copyColumn(batch.getSkips(), fromIndex, toIndex, skipFlags, EventOutcomes.OMITTED_LABEL);
         if (batch.getWeights().isEmpty()) {
@@ -86,16 +78,6 @@ public final class EventLabels {
             lateEvents.set(size + index, batch.getLate().byteAt(fromIndex + index) == 1);
         }
         Arrays.fill(appendTimes, size, size + count, batch.getAppendTime());
-        int runStart = -fromIndex;
-        for (int run = 0; run < batch.getOriginalTimesCount() && runStart < count; run++) {
-            int runEnd = runStart + batch.getOriginalTimeCounts(run);
-            Arrays.fill(
-                    appendTimes,
-                    size + Math.max(0, runStart),
-                    size + Math.clamp(runEnd, 0, count),
-                    batch.getOriginalTimes(run));
-            runStart = runEnd;
-        }
         size += count;
     }
 
@@ -154,62 +136,6 @@ public final class EventLabels {
 
     public float getWeight(int event, int objective) {
         return weights[event] * weightFactors.getValue(event, objective, 1);
-    }
-
-    /** Writes all fields but the IDs. {@code sourceObjectives} has, for each objective of {@code batch}, the index of one here, or -1. */
-    void encodeLabels(int[] sourceObjectives, StoredBatch.Builder batch) {
-        var positive = new byte[size];
-        var omitted = new byte[size];
-        for (int objective = 0; objective < sourceObjectives.length; objective++) {
-            int source = sourceObjectives[objective];
-            for (int event = 0; event < size; event++) {
-                if (source >= 0 && hasLabel(event, source)) {
-                    positive[event] |= (byte) ((positiveMasks[event] >> source & 1) << objective);
-                } else {
-                    omitted[event] |= (byte) (1 << objective);
-                }
-            }
-            if (source >= 0 && (fractions.getObjectiveMask() >> source & 1) == 1) {
-                batch.addFractionsBuilder()
-                        .setObjective(objective)
-                        .setValues(encodeFloats(event -> getLabel(event, source)));
-            }
-            if (source >= 0 && (weightFactors.getObjectiveMask() >> source & 1) == 1) {
-                batch.addObjectiveWeightsBuilder()
-                        .setObjective(objective)
-                        .setValues(encodeFloats(event -> weightFactors.getValue(event, source, 1)));
-            }
-        }
-        var late = new byte[size];
-        lateEvents.stream().forEach(event -> late[event] = 1);
-        batch.setLabels(ByteString.copyFrom(positive))
-                .setOmittedLabels(encodeColumn(omitted, (byte) 0))
-                .setActionKinds(encodeColumn(actionKinds, ActionKind.NONE.getCode()))
-                .setSkips(encodeColumn(skipFlags, EventOutcomes.OMITTED_LABEL))
-                .setLate(encodeColumn(late, (byte) 0))
-                .setWeights(hasWeights() ? encodeFloats(event -> weights[event]) : ByteString.EMPTY);
-        int runStart = 0;
-        for (int event = 1; event <= size; event++) {
-            if (event == size || appendTimes[event] != appendTimes[runStart]) {
-                batch.addOriginalTimes(appendTimes[runStart]).addOriginalTimeCounts(event - runStart);
-                runStart = event;
-            }
-        }
-    }
-
-    /** The inverse of {@link #copyColumn}. */
-    private ByteString encodeColumn(byte[] values, byte defaultValue) {
-        return IntStream.range(0, size).allMatch(event -> values[event] == defaultValue)
-                ? ByteString.EMPTY
-                : ByteString.copyFrom(values, 0, size);
-    }
-
-    private ByteString encodeFloats(IntToDoubleFunction getValue) {
-        ByteBuffer values = ByteBuffer.allocate(size * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        for (int event = 0; event < size; event++) {
-            values.putFloat((float) getValue.applyAsDouble(event));
-        }
-        return ByteString.copyFrom(values.flip());
     }
 
     /** Multiplies the event's weight for one objective. */

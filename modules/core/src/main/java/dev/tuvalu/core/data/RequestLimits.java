@@ -5,24 +5,15 @@ import dev.tuvalu.core.storage.LedgerStore;
 
 /**
  * The limits of the public interface for one schema. Each is the count of {@link Limits}, or less where the rows of
- * that many elements would exceed a size in bytes. Appending features and objectives lowers only the guaranteed counts, which assume
- * that a request has the appended features.
+ * that many elements would exceed a size in bytes.
  *
  * @param maxIds the actual IDs of a batch, of all batches of one event log entry, and of a scoring request
  * @param maxEvents applies to one batch, and to all batches of one event log entry together
  * @param guaranteedEvents the events that are within {@code maxIds} even if every list is full
  * @param guaranteedCandidates the same for candidates
- * @param maxRowIds the integer IDs, or hashes of string IDs, of a row read or a deletion
- * @param maxStringRowIds the same for string IDs, which a JSON response repeats
  */
 public record RequestLimits(
-        int maxIds,
-        int maxEvents,
-        int maxCandidates,
-        int guaranteedEvents,
-        int guaranteedCandidates,
-        int maxRowIds,
-        int maxStringRowIds) {
+        int maxIds, int maxEvents, int maxCandidates, int guaranteedEvents, int guaranteedCandidates, int maxRowIds) {
     /**
      * The most bytes that one event log entry adds to the row and optimizer columns of steps, even if all of its IDs
      * are distinct. It bounds the work that one request causes. Entries of format version 1 may exceed it.
@@ -45,26 +36,14 @@ public record RequestLimits(
 
     public static RequestLimits fromSchema(Schema schema) {
         int maxIds = MAX_ENTRY_STEP_BYTES / computeMaxStepRowBytes(schema);
-        // An appended feature is optional, and must not lower the limits of the requests that lack it.
-        int maxValues = maxIds
-                / Math.max(
-                        1,
-                        schema.withFeatures(schema.features().stream()
-                                        .filter(feature -> !feature.optional())
-                                        .toList())
-                                .getScalarIdsPerEvent());
+        int maxValues = maxIds / schema.getScalarIdsPerEvent();
         return new RequestLimits(
                 maxIds,
                 Math.min(Limits.MAX_EVENTS, maxValues),
                 Math.min(Limits.MAX_CANDIDATES, maxValues),
                 Math.min(Limits.MAX_EVENTS, maxIds / schema.getMaxIdsPerEvent()),
                 Math.min(Limits.MAX_CANDIDATES, computeGuaranteedCandidates(schema, maxIds)),
-                computeMaxRowIds(schema, /* hasStringIds= */ false),
-                computeMaxRowIds(schema, /* hasStringIds= */ true));
-    }
-
-    public int getMaxRowIds(boolean hasStringIds) {
-        return hasStringIds ? maxStringRowIds : maxRowIds;
+                Math.min(Limits.MAX_ROW_IDS, Limits.MAX_REQUEST_BYTES / computeMaxJsonRowBytes(schema)));
     }
 
     /** Returns an upper bound of the bytes that {@code eventCount} events add to one step of one sparse shard. */
@@ -77,19 +56,15 @@ public record RequestLimits(
         return schema.getTableDimension() * Short.BYTES + STEP_ROW_OVERHEAD_BYTES;
     }
 
-    /** Returns an upper bound of the size of one row in a JSON response. The first bias has no objective's name. */
-    public static int computeMaxJsonRowBytes(Schema schema, boolean hasStringIds) {
+    /** Returns an upper bound of the size of one row in a JSON response. */
+    public static int computeMaxJsonRowBytes(Schema schema) {
+
         return schema.dimension() * JSON_WEIGHT_BYTES
-                + schema.listBiasObjectives().stream()
-                        .skip(1)
+                + schema.objectives().stream()
                         .mapToInt(name -> name.length() + JSON_OBJECTIVE_BYTES)
                         .sum()
-                + (hasStringIds ? JSON_STRING_ID_BYTES : 0)
+                + (schema.hasStringIds() ? JSON_STRING_ID_BYTES : 0)
                 + JSON_ROW_OVERHEAD_BYTES;
-    }
-
-    private static int computeMaxRowIds(Schema schema, boolean hasStringIds) {
-        return Math.min(Limits.MAX_ROW_IDS, Limits.MAX_REQUEST_BYTES / computeMaxJsonRowBytes(schema, hasStringIds));
     }
 
     /** A request reads no more rows than a batch does. A request-side list is read once for all candidates. */

@@ -69,7 +69,6 @@ public final class RowOperations {
         RowOperation header = RowOperation.newBuilder()
                 .setRestoreId(operation.getRestoreId())
                 .setAllowEviction(operation.getAllowEviction())
-                .setRewindsSources(operation.getRewindsSources())
                 .setDeletionTimestamp(operation.getDeletionTimestamp())
                 .build();
         List<DeletionRecord> carriedDeletions =
@@ -99,17 +98,11 @@ public final class RowOperations {
             parts.add(part);
         }
         parts.add(RowOperation.newBuilder());
-        if (operation.getFinalSequencesCount() > shardCount) {
-            parts.getLast().addFinalSequences(operation.getFinalSequences(shardCount));
-        }
         if (operation.hasSnapshotOrigin()) {
             parts.getLast().setSnapshotOrigin(operation.getSnapshotOrigin());
         }
         if (operation.hasDenseModel()) {
             parts.getLast().setDenseModel(operation.getDenseModel());
-        }
-        if (operation.hasRollback()) {
-            parts.forEach(part -> part.setRollback(operation.getRollback()));
         }
         return parts.stream()
                 .map(part -> part.setRestorePhase(operation.getRestorePhase()).build())

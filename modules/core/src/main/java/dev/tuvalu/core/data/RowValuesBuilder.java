@@ -28,7 +28,7 @@ public final class RowValuesBuilder {
         }
     }
 
-    /** Adds the row at {@code index} of {@code source} as a row of {@code feature}. The biases that it lacks are 0. */
+    /** Adds the row at {@code index} of {@code source} as a row of {@code feature}. */
     public void copyRow(RowValues source, int index, int feature) {
         startRow(
                 feature,
@@ -36,13 +36,9 @@ public final class RowValuesBuilder {
                 source.getOptimizerStates(index),
                 source.getEventCounts(index),
                 source.getIdleMillis(index));
-        int sourceBytes = source.getWeights().size() / source.getKeys().getIdsCount();
         source.getWeights()
-                .substring(index * sourceBytes, (index + 1) * sourceBytes)
+                .substring(index * weightBytes, (index + 1) * weightBytes)
                 .copyTo(weights);
-        for (int offset = sourceBytes; offset < weightBytes; offset++) {
-            weights.put((byte) 0);
-        }
         setSkipHistory(source.getSkipHistoriesOrDefault(index, ByteString.EMPTY));
     }
 

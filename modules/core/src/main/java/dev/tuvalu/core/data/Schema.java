@@ -9,20 +9,15 @@ import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.Topology;
-import dev.tuvalu.core.proto.StoredBatch;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * The shape of events and of the model. A feature's ID is its index in {@code features}, which never changes within a
- * cluster. A running cluster can append optional features and objectives, so its newest schema reads the data of every earlier one.
+ * cluster.
  *
  * @param objectives the names of the predicted probabilities; empty for the single objective that actions train
  * @param maxValues by name, for each objective whose label is an amount
- * @param biasCount the number of leading objectives that have a bias in each row; fixed, like the width of a row
- * @param disabledFeatures bit {@code i} is set if feature {@code i} is neither trained nor scored
  */
 public record Schema(
         ImmutableList<Feature> features,
@@ -31,11 +26,7 @@ public record Schema(
         ImmutableSortedMap<String, Boolean> actionLabels,
         int dimension,
         int shardCount,
-        int partitionCount,
-        int biasCount,
-        long disabledFeatures) {
-    public static final int MAX_FEATURE_COUNT = Long.SIZE;
-
+        int partitionCount) {
     public enum Side {
         REQUEST,
         CANDIDATE
@@ -108,31 +99,7 @@ public record Schema(
                 ImmutableSortedMap.copyOf(topology.getActionLabelsMap()),
                 topology.getDimension(),
                 topology.getShardCount(),
-                topology.getPartitionLeadersCount(),
-                topology.getBiasCount() > 0 ? topology.getBiasCount() : Math.max(1, topology.getObjectivesCount()),
-                selectFeatures(
-                        names.size(), feature -> topology.getFeatures(feature).getDisabled()));
-    }
-
-    /** Returns the mask of the feature IDs below {@code featureCount} that satisfy {@code predicate}. */
-    static long selectFeatures(int featureCount, IntPredicate predicate) {
-        return IntStream.range(0, featureCount)
-                .filter(predicate)
-                .mapToLong(feature -> 1L << feature)
-                .sum();
-    }
-
-    public Schema withFeatures(List<Feature> newFeatures) {
-        return new Schema(
-                ImmutableList.copyOf(newFeatures),
-                objectives,
-                maxValues,
-                actionLabels,
-                dimension,
-                shardCount,
-                partitionCount,
-                biasCount,
-                disabledFeatures);
+                topology.getPartitionLeadersCount());
     }
 
     private static IdType getIdType(Topology.Feature feature) {
@@ -165,30 +132,6 @@ public record Schema(
         return getFeature(findFeature(featureName)).table();
     }
 
-    public boolean isEnabled(int feature) {
-        return (disabledFeatures >>> feature & 1) == 0;
-    }
-
-    /** Returns the number of features and objectives, which orders the schemas of one cluster. */
-    public int getFieldCount() {
-        return features.size() + getObjectiveCount();
-    }
-
-    /** Returns the objectives that have a bias in each row; empty for the single objective that actions train. */
-    public List<String> listBiasObjectives() {
-        return objectives.subList(0, Math.min(biasCount, objectives.size()));
-    }
-
-    /** Returns false for a batch that was logged under a later schema, with a feature or an objective that this one lacks. */
-    public boolean canRead(StoredBatch batch) {
-        long countBytes = 0;
-        for (int feature = 0; feature < features.size(); feature++) {
-            countBytes += features.get(feature).hasVariableIdCount() ? Short.BYTES : 0;
-        }
-        return batch.getIdCounts().size() <= countBytes * batch.getLabels().size()
-                && batch.getObjectiveCount() <= getObjectiveCount();
-    }
-
     /** Returns whether a feature uses the rows of another one. */
     public boolean usesOtherTable(int feature) {
         return features.get(feature).table() != feature;
@@ -208,9 +151,9 @@ public record Schema(
         return maxValues.isEmpty() ? 1 : maxValues.getOrDefault(objectives.get(objective), 1f);
     }
 
-    /** Returns the number of a row's weights minus one. A row is its embedding followed by its biases. */
+    /** Returns the number of a row's weights minus one. A row is its embedding followed by one bias per objective. */
     public int getTableDimension() {
-        return dimension + biasCount - 1;
+        return dimension + getObjectiveCount() - 1;
     }
 
     public boolean hasStringIds() {
@@ -224,10 +167,9 @@ public record Schema(
                 .setMaxEvents(limits.guaranteedEvents())
                 .setMaxCandidates(limits.guaranteedCandidates())
                 .setMaxRequestIds(limits.maxIds())
-                .setMaxRowIds(limits.getMaxRowIds(hasStringIds()))
+                .setMaxRowIds(limits.maxRowIds())
                 .setShardCount(shardCount)
                 .setDimension(dimension)
-                .setBiasCount(biasCount)
                 .putAllActionLabels(actionLabels)
                 .putAllMaxValues(maxValues)
                 .addAllObjectives(objectives);
@@ -237,7 +179,6 @@ public record Schema(
                     .setName(feature.name())
                     .setRequestSide(feature.side() == Side.REQUEST)
                     .setOptional(feature.optional())
-                    .setDisabled(!isEnabled(topology.getFeaturesCount()))
                     .setMaxIds(feature.maxIds())
                     .setStringIds(feature.hasStringIds())
                     .setNumeric(feature.isNumeric())

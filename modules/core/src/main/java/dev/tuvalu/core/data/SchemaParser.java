@@ -21,7 +21,7 @@ import java.util.Set;
 
 /** Reads and validates the configuration keys of a {@link Schema}. */
 public final class SchemaParser {
-
+    private static final int MAX_FEATURE_COUNT = 64;
     private static final int MAX_DIMENSION = 256;
     private static final int MAX_SHARD_COUNT = 1024;
     private static final int MAX_PARTITION_COUNT = 256;
@@ -53,30 +53,21 @@ public final class SchemaParser {
 
     static Schema parseSchema(Config config) {
         List<String> featureNames = readNames(config, "model.features", RESERVED_FEATURE_NAMES);
-        checkRange("The length of model.features", featureNames.size(), 1, Schema.MAX_FEATURE_COUNT);
+        checkRange("The length of model.features", featureNames.size(), 1, MAX_FEATURE_COUNT);
         ImmutableList<Feature> features = featureNames.stream()
                 .map(name -> parseFeature(config, name, featureNames))
                 .collect(ImmutableList.toImmutableList());
         checkArgument(
                 features.stream().anyMatch(feature -> feature.side() == Side.CANDIDATE),
                 "model.features has no feature with side = candidate");
-        ImmutableList<String> objectives = parseObjectives(config, featureNames);
-        int objectiveCount = Math.max(1, objectives.size());
-        int biasCount = config.getInt("model.bias_count");
-        checkRange("model.bias_count", biasCount, 0, objectiveCount);
         return new Schema(
                 features,
-                objectives,
+                parseObjectives(config, featureNames),
                 ObjectiveKeys.readMaxValues(config),
                 parseActionLabels(config),
                 readInteger(config, "model.dimension", MAX_DIMENSION),
                 readInteger(config, "cluster.shards", MAX_SHARD_COUNT),
-                readInteger(config, "cluster.partitions", MAX_PARTITION_COUNT),
-                biasCount == 0 ? objectiveCount : biasCount,
-                Schema.selectFeatures(
-                        features.size(),
-                        feature -> !getFeatureConfig(config, featureNames.get(feature))
-                                .getBoolean("enabled")));
+                readInteger(config, "cluster.partitions", MAX_PARTITION_COUNT));
     }
 
     private static Feature parseFeature(Config config, String name, List<String> featureNames) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.typesafe.config.Config;
 import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.core.proto.AppliedSchema;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -20,7 +19,6 @@ public final class LiveConfig {
 
     private final Config ownConfig;
     private volatile Snapshot snapshot;
-    private volatile AppliedSchema appliedSchema = AppliedSchema.getDefaultInstance();
 
     public LiveConfig(Config ownConfig) {
         this.ownConfig = ownConfig;
@@ -39,17 +37,6 @@ public final class LiveConfig {
 
     public Schema getSchema() {
         return snapshot.schema();
-    }
-
-    /** Returns the latest schema change that the configuration reflects. */
-    public AppliedSchema getAppliedSchema() {
-        return appliedSchema;
-    }
-
-    /** {@code config} reflects {@code newAppliedSchema}. */
-    public void updateConfig(Config config, AppliedSchema newAppliedSchema) {
-        updateConfig(config);
-        appliedSchema = newAppliedSchema;
     }
 
     public void updateConfig(Config config) {

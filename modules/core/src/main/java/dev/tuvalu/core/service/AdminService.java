@@ -2,8 +2,6 @@ package dev.tuvalu.core.service;
 
 import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.CheckStopResponse;
-import dev.tuvalu.api.v1.CheckpointPart;
-import dev.tuvalu.api.v1.CheckpointRequest;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.CreateCutRequest;
 import dev.tuvalu.api.v1.Cut;
@@ -54,8 +52,6 @@ public interface AdminService {
 
     CompletableFuture<SnapshotSteps> readSnapshotSteps(SnapshotStepsRequest request);
 
-    CompletableFuture<CheckpointPart> readCheckpoint(CheckpointRequest request);
-
     CompletableFuture<Cut> createCut(CreateCutRequest request);
 
     /** Validates the request itself. */
@@ -73,10 +69,4 @@ public interface AdminService {
 
     /** Requests {@code version}, unless a member does not support it. The caller repeats the call until it is active. */
     UpgradeStatus finalizeUpgrade(int version);
-
-    /** Requests the schema of the configuration {@code text}, and returns whether it is in effect on this node. The caller repeats the call until then. */
-    boolean applySchema(String text);
-
-    /** Returns false if the cluster may have features or objectives that this node does not know yet. */
-    boolean hasCurrentSchema();
 }

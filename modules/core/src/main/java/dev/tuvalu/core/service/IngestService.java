@@ -1,12 +1,6 @@
 package dev.tuvalu.core.service;
 
-import dev.tuvalu.api.v1.AddFingerprintsRequest;
-import dev.tuvalu.api.v1.AppendEventsRequest;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
-import dev.tuvalu.api.v1.EventEntries;
-import dev.tuvalu.api.v1.FingerprintPage;
-import dev.tuvalu.api.v1.ReadEventsRequest;
-import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SourceList;
@@ -28,23 +22,6 @@ public interface IngestService {
         return CompletableFuture.completedFuture(SourceList.getDefaultInstance());
     }
 
-    default CompletableFuture<EventEntries> readEvents(ReadEventsRequest request) {
-        return refuseLogCall();
-    }
-
-    /** Validates the batch itself. */
-    default CompletableFuture<TokenResponse> appendEvents(AppendEventsRequest request) {
-        return refuseLogCall();
-    }
-
-    default CompletableFuture<FingerprintPage> readFingerprints(ReadFingerprintsRequest request) {
-        return refuseLogCall();
-    }
-
-    default CompletableFuture<TokenResponse> addFingerprints(AddFingerprintsRequest request) {
-        return refuseLogCall();
-    }
-
     CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request);
 
     CompletableFuture<TokenResponse> createBarrier();
@@ -57,9 +34,5 @@ public interface IngestService {
     /** Returns the longest time for which a request may have waited unread, so that a repetition is still detected. */
     default Duration getMaxPause() {
         return MAX_PAUSE;
-    }
-
-    private static <T> CompletableFuture<T> refuseLogCall() {
-        return CompletableFuture.failedFuture(new UnsupportedOperationException("The service has no event logs"));
     }
 }

@@ -15,37 +15,20 @@ public final class EventEntryCodec {
     private EventEntryCodec() {}
 
     public static ByteString encodeEntry(List<StoredBatch> batches) {
-        return encodeEntry(batches, /* unixMillis= */ 0);
-    }
-
-    public static ByteString encodeEntry(List<StoredBatch> batches, long unixMillis) {
         return EventEntry.newBuilder()
-                .setUnixMs(unixMillis)
                 .setFormatVersion(FORMAT_VERSION)
                 .addAllBatches(batches)
                 .build()
                 .toByteString();
     }
 
-    public static ByteString markLost(ByteString entry) {
-        return parseEntry(entry).toBuilder().setLost(true).build().toByteString();
-    }
-
     public static List<StoredBatch> decodeEntry(ByteString bytes) {
-        return parseEntry(bytes).getBatchesList();
-    }
-
-    /** Converts an entry of an earlier format. */
-    public static EventEntry parseEntry(ByteString bytes) {
         EventEntry entry = StoredMessages.parseMessage(FORMAT, EventEntry.parser(), bytes);
         StoredMessages.checkVersion(FORMAT, entry.getFormatVersion(), 1, FORMAT_VERSION);
         return entry.getFormatVersion() > LegacyEventEntries.LAST_FORMAT_VERSION
-                ? entry
-                : EventEntry.newBuilder()
-                        .setFormatVersion(FORMAT_VERSION)
-                        .addAllBatches(LegacyEventEntries.convertEntry(
-                                StoredMessages.parseMessage(FORMAT, LegacyEventEntry.parser(), bytes)))
-                        .build();
+                ? entry.getBatchesList()
+                : LegacyEventEntries.convertEntry(
+                        StoredMessages.parseMessage(FORMAT, LegacyEventEntry.parser(), bytes));
     }
 
     public static RowOperation decodeOperation(ByteString bytes) {

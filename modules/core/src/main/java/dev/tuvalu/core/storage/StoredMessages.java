@@ -23,6 +23,14 @@ public final class StoredMessages {
         }
     }
 
+    public static void checkVersion(String format, int version, int expectedVersion) {
+        if (version != expectedVersion) {
+            throw new TuvaluException(
+                    ErrorCode.INTERNAL,
+                    "Unsupported %s: format_version=%d, expected %d".formatted(format, version, expectedVersion));
+        }
+    }
+
     /** Checks the version of a format whose reader supports {@code minVersion} to {@code maxVersion}, inclusive. */
     public static void checkVersion(String format, int version, int minVersion, int maxVersion) {
         if (version < minVersion || version > maxVersion) {

@@ -4,14 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.core.proto.AppliedSchema;
-import dev.tuvalu.core.proto.StoredPlanSchema;
 import dev.tuvalu.core.proto.StoredPlanVersions;
 import dev.tuvalu.core.proto.VersionState;
 import java.io.IOException;
 import java.util.zip.GZIPInputStream;
 
-/** The parts of the stored placement that every release can read: its path, its compression, the cluster version and the schema. */
+/** The parts of the stored placement that every release can read: its path, its compression and the cluster version. */
 public final class StoredPlacement {
     public static final String PATH = "/placement";
 
@@ -22,15 +20,6 @@ public final class StoredPlacement {
         return bytes.isEmpty()
                 ? VersionState.getDefaultInstance()
                 : parsePlan(StoredPlanVersions.parser(), bytes).getPlacement().getVersions();
-    }
-
-    public static AppliedSchema decodeAppliedSchema(ByteString bytes) {
-        return bytes.isEmpty()
-                ? AppliedSchema.getDefaultInstance()
-                : parsePlan(StoredPlanSchema.parser(), bytes)
-                        .getPlacement()
-                        .getRecord()
-                        .getAppliedSchema();
     }
 
     public static <T> T parsePlan(Parser<T> parser, ByteString bytes) {

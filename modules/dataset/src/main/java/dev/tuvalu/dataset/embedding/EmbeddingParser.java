@@ -59,8 +59,7 @@ final class EmbeddingParser implements RecordType {
         boolean hasStringIds = schema.getFeature(feature).hasStringIds();
         List<String> biasFields = Lists.asList(
                 "bias",
-                EmbeddingWriter.listFurtherBiasColumns(schema.listBiasObjectives())
-                        .toArray(String[]::new));
+                EmbeddingWriter.listFurtherBiasColumns(schema.objectives()).toArray(String[]::new));
         Columns.checkColumnNames(
                 columnNames,
                 Stream.concat(Stream.of("id", EMBEDDING), biasFields.stream()).toList(),

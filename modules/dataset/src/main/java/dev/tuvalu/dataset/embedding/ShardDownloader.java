@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.Topology;
-import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.memory.TableMemory;
@@ -21,8 +20,8 @@ public record ShardDownloader(Topology topology, TableMemory memory, DormantRowS
         var request = ExportShardRequest.newBuilder().setShard(shard);
         ExportShardResponse part = exportShard.apply(request.build());
         var layout = new TableLayout(
-                Schema.fromTopology(topology).getTableDimension(),
-                Schema.MAX_FEATURE_COUNT,
+                topology.getDimension() + Math.max(0, topology.getObjectivesCount() - 1),
+                topology.getFeaturesCount(),
                 part.getSegmentCount(),
                 false);
         ShardTable table = ShardTable.createUnloaded(layout, memory);

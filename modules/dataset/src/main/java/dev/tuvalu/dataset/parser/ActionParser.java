@@ -44,24 +44,14 @@ final class ActionParser {
         return createOutcome(text, findAction(text));
     }
 
-    /** Returns {@link Event.Outcome#actionHash}. */
-    int findActionHash(String text) {
-        Event.Outcome outcome = outcomesByActionName.get(text);
-        return outcome == null ? hashAction(text) : outcome.actionHash();
-    }
-
-    private static int hashAction(String text) {
-        String name = Columns.normalizeName(text);
-        return Hashing.murmur3_32_fixed()
+    private Event.Outcome createOutcome(String actionText, int actionIndex) {
+        String name = Columns.normalizeName(actionText);
+        int actionHash = Hashing.murmur3_32_fixed()
                 .hashUnencodedChars(Objects.toString(LabelsParser.findLabel(name), name))
                 .asInt();
-    }
-
-    private Event.Outcome createOutcome(String actionText, int actionIndex) {
-
         ActionMasks masks =
                 actionIndex == Event.Outcome.UNKNOWN_ACTION ? new ActionMasks(0, 0) : convertAction(actionIndex);
-        return new Event.Outcome(actionIndex, hashAction(actionText), masks.positiveMask(), masks.omittedMask(), 1);
+        return new Event.Outcome(actionIndex, actionHash, masks.positiveMask(), masks.omittedMask(), 1);
     }
 
     /** A binary label that is not the name of an action stands for the first action that gives it to the first objective. */

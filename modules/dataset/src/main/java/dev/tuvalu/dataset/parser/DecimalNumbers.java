@@ -13,7 +13,6 @@ public final class DecimalNumbers {
     private static final CharMatcher DECIMAL_CHARACTERS =
             CharMatcher.anyOf("0123456789+-.eE").precomputed();
     private static final int MAX_SAFE_DIGIT_COUNT = 18;
-    private static final int MAX_ID_DIGIT_COUNT = 20;
     private static final BigDecimal MAX_EXACT_DOUBLE = BigDecimal.valueOf((1L << 53) - 1);
     private static final String NOT_AN_ID = "is not an integer from -2^63 to 2^64-1";
     private static final String LOST_DIGITS = "may have lost digits, so export the column as text";
@@ -70,21 +69,7 @@ public final class DecimalNumbers {
     }
 
     public static boolean isNumber(String text) {
-        // A pattern is slow, and the first character or the digits decide for most values.
-        if (text.isEmpty() || Character.isLetter(text.charAt(0))) {
-            return false;
-        }
-        return (text.length() <= MAX_ID_DIGIT_COUNT && hasOnlyDigits(text))
-                || DECIMAL.matcher(text).matches();
-    }
-
-    static boolean hasOnlyDigits(String text) {
-        for (int index = 0; index < text.length(); index++) {
-            if (text.charAt(index) < '0' || text.charAt(index) > '9') {
-                return false;
-            }
-        }
-        return true;
+        return DECIMAL.matcher(text).matches();
     }
 
     /** Refuses a number whose exponent replaces digits, as in 1.23457E+11, to which a spreadsheet rounds. */

@@ -127,10 +127,6 @@ public final class ListParser {
     TextList splitText(String value) {
         checkArgument(!value.equals(RecordReader.NESTED_VALUE), "is not a list of numbers or strings");
         String text = value.strip();
-        List<String> integers = options.listSeparator() == null ? splitIntegers(text) : null;
-        if (integers != null) {
-            return new TextList(integers, false, false, false, false);
-        }
         String content = findBracketedContent(text);
         if (content != null) {
             return splitBracketedContent(content, selectUnquotedNullMarkers(text, content));
@@ -147,23 +143,6 @@ public final class ListParser {
                     "spaces");
         }
         return new TextList(splitter.splitToStream(text).map(this::resolveNull).toList(), false, false, false, false);
-    }
-
-    /** The fast path of most lists. Returns null unless {@code text} has only digits and spaces. */
-    private @Nullable List<String> splitIntegers(String text) {
-        var elements = new ArrayList<String>();
-        for (int start = 0, end; start < text.length(); start = end + 1) {
-            end = text.indexOf(' ', start);
-            end = end < 0 ? text.length() : end;
-            String element = text.substring(start, end);
-            if (!DecimalNumbers.hasOnlyDigits(element)) {
-                return null;
-            }
-            if (!element.isEmpty()) {
-                elements.add(resolveNull(element));
-            }
-        }
-        return elements;
     }
 
     private @Nullable String findBracketedContent(String text) {

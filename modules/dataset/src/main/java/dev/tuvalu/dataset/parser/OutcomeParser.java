@@ -142,21 +142,7 @@ final class OutcomeParser {
                 : new OutcomeDetails(ImmutableDoubleArray.copyOf(labels), ImmutableDoubleArray.of(), false);
         return omittedMask == allObjectives
                 ? null
-                : new Event.Outcome(
-                        Event.Outcome.NO_ACTION,
-                        hashIgnoredAction(record),
-                        positiveMask,
-                        omittedMask,
-                        1,
-                        null,
-                        details);
-    }
-
-    /** A replay that began before the row's objectives were appended has read its action. */
-    private int hashIgnoredAction(RecordReader record) {
-        String value = fields.action() < 0 ? null : record.getValue(fields.action());
-        String text = isMissing(value) ? defaultAction : value;
-        return text == null ? 0 : actions.findActionHash(text);
+                : new Event.Outcome(Event.Outcome.NO_ACTION, 0, positiveMask, omittedMask, 1, null, details);
     }
 
     private float parseLabel(RecordReader record, String objective, String text) {

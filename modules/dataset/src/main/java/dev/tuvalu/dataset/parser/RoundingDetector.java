@@ -5,8 +5,11 @@ import static dev.tuvalu.api.ErrorMessages.quoteValue;
 import com.google.common.base.CharMatcher;
 import dev.tuvalu.dataset.Notices;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -20,35 +23,29 @@ final class RoundingDetector {
 
     private static final double NOTED_P_VALUE = 0.15;
     private static final int MAX_SAMPLE_SIZE = 4096;
-    private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
     private static final Pattern INTEGER = Pattern.compile("-?(?:\\d+|\\d{1,3}(?:[,.'\\h]\\d{3})++)");
 
     /** Divides IDs into consecutive samples, and keeps the most significant one. */
     private static final class SampleSeries {
-        /** The sample's keys, with linear probing; 0 is a free slot. A set of boxed keys took half of the time of reading a file. */
-        private final long[] slots = new long[2 * MAX_SAMPLE_SIZE];
-
-        private int sampleSize;
+        private final Set<String> sample = new HashSet<>();
         private List<RoundingEvidence> evidence = List.of();
         private long sampleCount;
         private double minPValue = 1;
         private String description = "";
 
-        void addId(LongId id, Supplier<String> occurrence) {
-            if (sampleSize == 0) {
+        void addId(BigInteger id, String digits, Supplier<String> occurrence) {
+            if (sample.isEmpty()) {
                 sampleCount++;
                 evidence = Arrays.stream(RoundingKind.values())
                         .map(RoundingEvidence::new)
                         .toList();
             }
-            if (addKey(id.key())) {
-                for (RoundingEvidence counts : evidence) {
-                    counts.addId(id, occurrence);
-                }
+            if (sample.add(digits)) {
+                evidence.forEach(counts -> counts.addId(id, digits, occurrence));
             }
-            if (sampleSize == MAX_SAMPLE_SIZE) {
+            if (sample.size() == MAX_SAMPLE_SIZE) {
                 finishSample();
             }
         }
@@ -60,23 +57,7 @@ final class RoundingDetector {
                     description = counts.describeMatches();
                 }
             }
-            if (sampleSize > 0) {
-                Arrays.fill(slots, 0);
-                sampleSize = 0;
-            }
-        }
-
-        /** Returns false if the sample has {@code key} already. */
-        private boolean addKey(long key) {
-            int slot = (int) ((key * FIBONACCI_MULTIPLIER) >>> Long.numberOfLeadingZeros(slots.length - 1));
-            for (; slots[slot] != 0; slot = (slot + 1) % slots.length) {
-                if (slots[slot] == key) {
-                    return false;
-                }
-            }
-            slots[slot] = key;
-            sampleSize++;
-            return true;
+            sample.clear();
         }
 
         /** Among many samples, some match by chance, so this has the Bonferroni correction. */
@@ -89,26 +70,17 @@ final class RoundingDetector {
     private final SampleSeries acrossFiles = new SampleSeries();
 
     void addId(String text, Supplier<String> location) {
-        if (text.length() <= RoundingKind.SPREADSHEET_DIGIT_COUNT) {
+        if (text.length() <= RoundingKind.SPREADSHEET_DIGIT_COUNT
+                || !INTEGER.matcher(text.strip()).matches()) {
             return;
         }
-        String digits = extractDigits(text);
+        String digits = CharMatcher.is('0').trimLeadingFrom(DIGITS.retainFrom(text));
         if (digits.length() > RoundingKind.SPREADSHEET_DIGIT_COUNT) {
-            LongId id = LongId.parseDigits(digits);
+            var id = new BigInteger(digits);
             Supplier<String> occurrence = () -> location.get() + ": " + quoteValue(text);
-            withinFiles.addId(id, occurrence);
-            acrossFiles.addId(id, occurrence);
+            withinFiles.addId(id, digits, occurrence);
+            acrossFiles.addId(id, digits, occurrence);
         }
-    }
-
-    /** Returns the digits from the first that is not 0, or none if {@code text} is not an integer. */
-    private static String extractDigits(String text) {
-        if (text.charAt(0) != '0' && DecimalNumbers.hasOnlyDigits(text)) {
-            return text;
-        }
-        return INTEGER.matcher(text.strip()).matches()
-                ? CharMatcher.is('0').trimLeadingFrom(DIGITS.retainFrom(text))
-                : "";
     }
 
     void finishFile() {

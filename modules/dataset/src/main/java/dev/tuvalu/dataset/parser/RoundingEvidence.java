@@ -1,5 +1,6 @@
 package dev.tuvalu.dataset.parser;
 
+import java.math.BigInteger;
 import java.util.function.Supplier;
 
 /** Counts the distinct IDs of one sample that have the form of a {@link RoundingKind}. */
@@ -32,24 +33,22 @@ final class RoundingEvidence {
         this.kind = kind;
     }
 
-    void addId(LongId id, Supplier<String> occurrence) {
-        double probability = kind.computeProbability(id);
+    void addId(BigInteger id, String digits, Supplier<String> occurrence) {
+        double probability = kind.computeProbability(id, digits);
         if (probability == 1) {
             return;
         }
         idCount++;
         structuredProbabilitySum += Math.min(MAX_STRUCTURE_FACTOR * probability, Math.sqrt(probability));
-        if (kind.matchesId(id)) {
+        if (kind.matchesId(id, digits)) {
             probabilityProduct *= probability;
             if (matchCount++ == 0) {
                 firstOccurrence = occurrence.get();
             }
         }
-        String digits = id.digits();
-        char lastDigit = digits.charAt(digits.length() - 1);
-        if (lastDigit != '0') {
+        if (!digits.endsWith("0")) {
             nonzeroEndCount++;
-            lowEndCount += lastDigit == '1' || digits.charAt(digits.length() - 2) == '0' ? 1 : 0;
+            lowEndCount += digits.endsWith("1") || digits.charAt(digits.length() - 2) == '0' ? 1 : 0;
         }
     }
 

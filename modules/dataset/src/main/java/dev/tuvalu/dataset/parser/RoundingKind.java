@@ -1,38 +1,34 @@
 package dev.tuvalu.dataset.parser;
 
 import java.math.BigDecimal;
-import java.util.stream.IntStream;
+import java.math.BigInteger;
 
 /** The ways in which a program rounds a long integer. An exact ID has such a form by chance, with a known probability. */
 enum RoundingKind {
     SPREADSHEET("have only zeros after 15 digits, as a spreadsheet writes them") {
         @Override
-        double computeProbability(LongId id) {
+        double computeProbability(BigInteger id, String digits) {
             // An ID such as 10^18 is a constant.
-            boolean isConstant = id.countSignificantDigits() <= 3;
-            return isConstant
-                    ? 1
-                    : NEGATIVE_POWERS_OF_TEN[
-                            Math.min(
-                                    id.digits().length() - SPREADSHEET_DIGIT_COUNT, NEGATIVE_POWERS_OF_TEN.length - 1)];
+            boolean isConstant = countSignificantDigits(digits) <= 3;
+            return isConstant ? 1 : Math.pow(10, Math.clamp(SPREADSHEET_DIGIT_COUNT - digits.length(), -100, 0));
         }
 
         @Override
-        boolean matchesId(LongId id) {
-            return id.countSignificantDigits() <= SPREADSHEET_DIGIT_COUNT;
+        boolean matchesId(BigInteger id, String digits) {
+            return countSignificantDigits(digits) <= SPREADSHEET_DIGIT_COUNT;
         }
     },
     SHORTEST_DECIMAL("are the shortest decimals of float64s, as JavaScript writes them") {
         @Override
-        boolean matchesId(LongId id) {
-            return id.countSignificantDigits() <= FLOAT64_DIGIT_COUNT
-                    && BigDecimal.valueOf(Double.parseDouble(id.digits())).compareTo(new BigDecimal(id.digits())) == 0;
+        boolean matchesId(BigInteger id, String digits) {
+            return countSignificantDigits(digits) <= FLOAT64_DIGIT_COUNT
+                    && BigDecimal.valueOf(id.doubleValue()).compareTo(new BigDecimal(id)) == 0;
         }
     },
     CAST("are the exact values of float64s, as after a cast to that type and back") {
         @Override
-        boolean matchesId(LongId id) {
-            return id.bitLength() - id.trailingZeroBitCount() <= Double.PRECISION;
+        boolean matchesId(BigInteger id, String digits) {
+            return id.bitLength() - id.getLowestSetBit() <= Double.PRECISION;
         }
     };
 
@@ -41,10 +37,6 @@ enum RoundingKind {
 
     /** A Snowflake ID with the sequence number 0 ends in this many zero bits. A float64 keeps all but 11 of 64. */
     private static final int SEQUENCE_BIT_COUNT = 12;
-
-    private static final double[] NEGATIVE_POWERS_OF_TEN = IntStream.rangeClosed(0, 100)
-            .mapToDouble(exponent -> Math.pow(10, -exponent))
-            .toArray();
 
     private final String description;
 
@@ -58,12 +50,20 @@ enum RoundingKind {
     }
 
     /** Returns the probability that a random ID of this magnitude matches, or 1 if {@code id} is no evidence. */
-    double computeProbability(LongId id) {
-        return id.trailingZeroBitCount() >= SEQUENCE_BIT_COUNT || id.bitLength() > Double.MAX_EXPONENT
+    double computeProbability(BigInteger id, String digits) {
+        return id.getLowestSetBit() >= SEQUENCE_BIT_COUNT || id.bitLength() > Double.MAX_EXPONENT
                 ? 1
                 : Math.scalb(1.0, Math.min(0, Double.PRECISION - id.bitLength()));
     }
 
-    /** Requires that {@link #computeProbability} is below 1. */
-    abstract boolean matchesId(LongId id);
+    /** @param digits is the decimal text of {@code id}, for which {@link #computeProbability} is below 1 */
+    abstract boolean matchesId(BigInteger id, String digits);
+
+    private static int countSignificantDigits(String digits) {
+        int count = digits.length();
+        while (count > 0 && digits.charAt(count - 1) == '0') {
+            count--;
+        }
+        return count;
+    }
 }

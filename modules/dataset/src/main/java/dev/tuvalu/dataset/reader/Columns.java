@@ -8,7 +8,6 @@ import dev.tuvalu.dataset.InvalidRowException;
 import dev.tuvalu.dataset.parser.IdParser;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -181,19 +180,6 @@ public final class Columns {
     /** Returns the index of the named column, or -1 when it is not read. */
     public int findColumn(String name) {
         return names.indexOf(resolveName(name));
-    }
-
-    /** Returns a test that is cheaper than {@link #findColumn}, and true for every text that names a column. */
-    Predicate<String> createNameFilter() {
-        var lastCharacters = new BitSet();
-        Stream.concat(names.stream(), objects.stream().flatMap(object -> object.columnsByObjective().keySet().stream()))
-                .filter(name -> !name.isEmpty())
-                .forEach(name -> lastCharacters.set(name.charAt(name.length() - 1)));
-        return text -> {
-            char last = text.isEmpty() ? ' ' : text.charAt(text.length() - 1);
-            // Normalization leaves these characters as they are.
-            return lastCharacters.get(last) || !((last >= '0' && last <= '9') || (last >= 'a' && last <= 'z'));
-        };
     }
 
     /** A flattened object has a column such as labels.NAME for the objective NAME. */

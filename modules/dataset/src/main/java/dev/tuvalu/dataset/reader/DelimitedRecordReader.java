@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,7 +43,6 @@ final class DelimitedRecordReader implements RecordReader {
     private final BufferedReader text;
     private final DelimitedHeader header;
     private final RecordType type;
-    private final Predicate<String> mayNameColumn;
     private final Notices notices;
     private final Iterator<Tokens> records;
     private final Set<ColumnValue> sampledValues = new HashSet<>();
@@ -77,7 +75,6 @@ final class DelimitedRecordReader implements RecordReader {
         this.text = text;
         this.header = header;
         this.type = type;
-        mayNameColumn = type.getColumns().createNameFilter();
         this.notices = notices;
         lineNumber = header.lineNumber();
         columnNames = List.copyOf(header.names());
@@ -198,7 +195,7 @@ final class DelimitedRecordReader implements RecordReader {
     /** Returns the used columns that the current values do not name, or null if they name too few to be a header. */
     private @Nullable List<String> findAbsentNames() {
         Columns columns = type.getColumns();
-        int namedCount = countColumnNames(values);
+        int namedCount = hasSeveralTexts() ? countColumnNames(values) : 0;
         if (namedCount < 2 && !isRenamedHeader()) {
             return null;
         }
@@ -280,11 +277,20 @@ final class DelimitedRecordReader implements RecordReader {
         return DecimalNumbers.parseShortInteger(value) >= 0 || DecimalNumbers.isNumber(value.strip());
     }
 
+    /** Most records have at most one value that is not an integer, and so cannot name two columns. */
+    private boolean hasSeveralTexts() {
+        int textCount = 0;
+        for (int position = 0; position < values.size() && textCount < 2; position++) {
+            textCount += DecimalNumbers.parseShortInteger(values.get(position)) < 0 ? 1 : 0;
+        }
+        return textCount == 2;
+    }
+
     /** Returns the number of distinct used columns that {@code texts} name. */
     private int countColumnNames(List<String> texts) {
         var namedColumns = new BitSet();
         for (String text : texts) {
-            int column = !mayNameColumn.test(text) || DecimalNumbers.parseShortInteger(text) >= 0
+            int column = DecimalNumbers.parseShortInteger(text) >= 0
                     ? -1
                     : type.getColumns().findColumn(text);
             if (column >= 0) {

@@ -24,10 +24,6 @@ public final class Admission {
 
     public final AccessControl access;
     public final BulkExecutor bulkExecutor;
-
-    /** The scoring calls that wait for {@link #bulkExecutor}. */
-    public final ScoringQueue bulkScoringCalls = new ScoringQueue();
-
     public final UploadPool uploads;
     public final StaleConnections staleConnections = new StaleConnections();
 
@@ -42,12 +38,10 @@ public final class Admission {
 
     // Shared, because a refusal must cost much less than a response.
     public final TuvaluException threadOverload = new TuvaluException(
-            ErrorCode.OVERLOADED, "Requests arrive faster than this node's threads serve them; retry after a delay");
+            ErrorCode.OVERLOADED,
+            "Requests arrive faster than this node's I/O threads serve them; retry after a delay");
     public final TuvaluException backlogOverload = new TuvaluException(
             ErrorCode.OVERLOADED, "Too many requests are queued on this connection; use more connections or nodes");
-
-    /** Of one I/O thread. */
-    private final long maxQueuedBytes;
 
     private final FastThreadLocal<ThreadLoad> threadLoads = new FastThreadLocal<>();
 
@@ -56,14 +50,13 @@ public final class Admission {
         this.bulkExecutor = bulkExecutor;
         uploads = new UploadPool(settings.maxInFlightBytes());
         maxStreamCount = settings.maxInFlightBytes() / GrpcStreams.STREAM_BYTES;
-        maxQueuedBytes = settings.maxInFlightBytes() / 2 / settings.ioThreadCount();
         transferTimeout = settings.transferTimeout();
     }
 
     /** Returns the state of {@code loop}, which must be the calling thread's. */
     public ThreadLoad getThreadLoad(EventExecutor loop) {
         if (!threadLoads.isSet()) {
-            threadLoads.set(new ThreadLoad(loop, maxQueuedBytes));
+            threadLoads.set(new ThreadLoad(loop));
         }
         return threadLoads.get();
     }

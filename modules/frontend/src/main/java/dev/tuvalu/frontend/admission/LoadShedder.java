@@ -10,22 +10,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 public final class LoadShedder {
     public static final long INTERVAL_NANOS = SECONDS.toNanos(1);
 
-    private static final long RECURRENCE_PERIOD_NANOS = 5 * INTERVAL_NANOS;
-
-    private final long recurrenceDelayNanos;
     private boolean wasExceeded;
     private long exceededSinceNanos;
     private boolean hasRefused;
     private long lastRefusalNanos;
-
-    public LoadShedder() {
-        this(INTERVAL_NANOS);
-    }
-
-    /** Within five intervals of a refusal, shedding starts again once the limit has been exceeded for {@code recurrenceDelayNanos}. */
-    LoadShedder(long recurrenceDelayNanos) {
-        this.recurrenceDelayNanos = recurrenceDelayNanos;
-    }
 
     /** Records whether the queue exceeds its limit when a call arrives, and returns whether to refuse that call. */
     public boolean shouldRefuse(boolean isExceeded, long nowNanos) {
@@ -33,17 +21,12 @@ public final class LoadShedder {
             exceededSinceNanos = nowNanos;
         }
         wasExceeded = isExceeded;
-        boolean isRecurrence = hasRefused && nowNanos - lastRefusalNanos < RECURRENCE_PERIOD_NANOS;
-        long delayNanos = isRecurrence ? recurrenceDelayNanos : INTERVAL_NANOS;
-        if (isExceeded && (isShedding(nowNanos) || nowNanos - exceededSinceNanos >= delayNanos)) {
+        boolean isShedding = hasRefused && nowNanos - lastRefusalNanos < INTERVAL_NANOS;
+        if (isExceeded && (isShedding || nowNanos - exceededSinceNanos >= INTERVAL_NANOS)) {
             hasRefused = true;
             lastRefusalNanos = nowNanos;
             return true;
         }
         return false;
-    }
-
-    boolean isShedding(long nowNanos) {
-        return hasRefused && nowNanos - lastRefusalNanos < INTERVAL_NANOS;
     }
 }

@@ -82,7 +82,7 @@ public record RequestMemory(Schema schema) {
     /** JSON is encoded into chunks, which are then joined. */
     public long estimateRows(RowsRequest request, boolean isJson) {
         long responseBytes = (schema.getTableDimension() + 1L) * RESPONSE_WEIGHT_BYTES
-                + (isJson ? 2 * RequestLimits.computeMaxJsonRowBytes(schema, request.getStringIdsCount() > 0) : 0);
+                + (isJson ? 2 * RequestLimits.computeMaxJsonRowBytes(schema) : 0);
         return (request.getIdsCount() + request.getStringIdsCount()) * (computeReadBytes() + responseBytes);
     }
 

@@ -25,7 +25,6 @@ public final class ThreadLoad {
     private static final int HEADER_REFUSALS_PER_SECOND = 1000;
 
     private final EventExecutor loop;
-    private final ScoringScheduler scoringScheduler;
     private final LoadShedder shedder = new LoadShedder();
     private final RetryBudget headerRefusals =
             new RetryBudget(HEADER_REFUSALS_PER_SECOND, HEADER_REFUSALS_PER_SECOND, System::nanoTime);
@@ -36,16 +35,11 @@ public final class ThreadLoad {
     private @Nullable ConnectionGuard lastConnection;
     private boolean isRoundExceeded;
 
-    ThreadLoad(EventExecutor loop, long maxQueuedBytes) {
+    ThreadLoad(EventExecutor loop) {
         this.loop = loop;
-        scoringScheduler = new ScoringScheduler(loop, maxQueuedBytes);
     }
 
-    public ScoringScheduler getScoringScheduler() {
-        return scoringScheduler;
-    }
-
-    /** Returns the budget of the refusals of calls that have not been decoded, and are sent without a delay. Any thread may use it. */
+    /** Returns the budget of the refusals that precede their request's body, and are sent without a delay. */
     public RetryBudget getHeaderRefusals() {
         return headerRefusals;
     }

@@ -17,7 +17,6 @@ import dev.tuvalu.frontend.admission.ConnectionGuard;
 import dev.tuvalu.frontend.operation.Operation;
 import dev.tuvalu.frontend.operation.OperationCall;
 import java.io.IOException;
-import java.util.function.IntSupplier;
 
 /** Serves one call of an operation as a unary gRPC method. Its body is one length-prefixed message. */
 public final class GrpcCall<Q extends Message, R extends Message> extends OperationCall<Q, R> {
@@ -26,7 +25,7 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
 
     /** An operation with the type, the parser and the size limit of its request. */
     public record Method<Q extends Message, R extends Message>(
-            Operation<Q, R> operation, Descriptor requestType, Parser<Q> parser, IntSupplier maxMessageBytes) {
+            Operation<Q, R> operation, Descriptor requestType, Parser<Q> parser, int maxMessageBytes) {
         public Method {
             parser = DiscardUnknownFieldsParser.wrap(parser);
         }
@@ -66,9 +65,8 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
     @Override
     public long validateLength(ByteString receivedBody) {
         long messageBytes = Math.max(readMessageLength(receivedBody), receivedBody.size() - PREFIX_BYTES);
-        if (messageBytes > method.maxMessageBytes().getAsInt()) {
-            throw ErrorMessages.createRequestTooLarge(
-                    messageBytes, method.maxMessageBytes().getAsInt());
+        if (messageBytes > method.maxMessageBytes()) {
+            throw ErrorMessages.createRequestTooLarge(messageBytes, method.maxMessageBytes());
         }
         return PREFIX_BYTES + messageBytes;
     }
@@ -87,7 +85,7 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
         }
         ByteString message = completeBody.substring(PREFIX_BYTES);
         if (isCompressed(completeBody)) {
-            message = decompressBody(message, method.maxMessageBytes().getAsInt());
+            message = decompressBody(message, method.maxMessageBytes());
         }
         // Protobuf has a slower decoder for chunks, whose first use, typically in an overload, would also deoptimize
         // the parsers.
@@ -95,8 +93,7 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
             reserveBytes(message.size());
             message = UnsafeByteOperations.unsafeWrap(message.toByteArray());
         }
-        reserveBytes(ParsedSize.estimateBytes(
-                message, method.requestType(), method.maxMessageBytes().getAsInt()));
+        reserveBytes(ParsedSize.estimateBytes(message, method.requestType(), method.maxMessageBytes()));
         CodedInputStream input = message.newCodedInput();
         input.enableAliasing(refersToBody());
         Q request = method.parser().parseFrom(input);

@@ -31,7 +31,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntSupplier;
 
 /** The gRPC services of a node: the operations, health and reflection. */
 public final class GrpcServices {
@@ -40,11 +39,11 @@ public final class GrpcServices {
 
     private final Operations operations;
     private final AccessControl access;
-    private final IntSupplier maxMessageBytes;
+    private final int maxMessageBytes;
     private final Map<String, GrpcCall.Method<?, ?>> methodsByPath = new HashMap<>();
     private final HealthStatusManager health = new HealthStatusManager();
 
-    public GrpcServices(Operations operations, AccessControl access, IntSupplier maxMessageBytes) {
+    public GrpcServices(Operations operations, AccessControl access, int maxMessageBytes) {
         this.operations = operations;
         this.access = access;
         this.maxMessageBytes = maxMessageBytes;
@@ -61,9 +60,7 @@ public final class GrpcServices {
                         .addMethod(bindMethod(IngestGrpc.getUpdateSourcesMethod(), operations.sourceUpdate))
                         .addMethod(bindMethod(IngestGrpc.getDeleteRowsMethod(), operations.deletion))
                         .addMethod(bindMethod(
-                                IngestGrpc.getSendOperationMethod(),
-                                operations.rowOperation,
-                                () -> Limits.MAX_REQUEST_BYTES))
+                                IngestGrpc.getSendOperationMethod(), operations.rowOperation, Limits.MAX_REQUEST_BYTES))
                         .build(),
                 ServerServiceDefinition.builder(ScoringGrpc.getServiceDescriptor())
                         .addMethod(bindMethod(ScoringGrpc.getScoreMethod(), operations.score))
@@ -79,19 +76,9 @@ public final class GrpcServices {
                         .addMethod(bindMethod(AdminGrpc.getExportShardMethod(), operations.export))
                         .addMethod(bindMethod(AdminGrpc.getReadSnapshotPartMethod(), operations.snapshot))
                         .addMethod(bindMethod(AdminGrpc.getReadSnapshotStepsMethod(), operations.snapshotSteps))
-                        .addMethod(bindMethod(AdminGrpc.getReadCheckpointMethod(), operations.checkpoint))
                         .addMethod(bindMethod(AdminGrpc.getCreateCutMethod(), operations.cut))
                         .addMethod(bindMethod(
-                                AdminGrpc.getRestoreRowsMethod(),
-                                operations.restoredRows,
-                                () -> Limits.MAX_REQUEST_BYTES))
-                        .addMethod(bindMethod(AdminGrpc.getReadEventsMethod(), operations.loggedEvents))
-                        .addMethod(bindMethod(
-                                AdminGrpc.getAppendEventsMethod(),
-                                operations.copiedEvents,
-                                () -> Limits.MAX_REQUEST_BYTES))
-                        .addMethod(bindMethod(AdminGrpc.getReadFingerprintsMethod(), operations.fingerprints))
-                        .addMethod(bindMethod(AdminGrpc.getAddFingerprintsMethod(), operations.copiedFingerprints))
+                                AdminGrpc.getRestoreRowsMethod(), operations.restoredRows, Limits.MAX_REQUEST_BYTES))
                         .addMethod(bindMethod(AdminGrpc.getListDeletionsMethod(), operations.deletions))
                         .addMethod(bindMethod(AdminGrpc.getDrainMethod(), operations.drain))
                         .addMethod(bindMethod(AdminGrpc.getGetHealthMethod(), operations.health))
@@ -99,7 +86,6 @@ public final class GrpcServices {
                         .addMethod(bindMethod(AdminGrpc.getCheckStopMethod(), operations.stopCheck))
                         .addMethod(bindMethod(AdminGrpc.getGetUpgradeStatusMethod(), operations.upgradeStatus))
                         .addMethod(bindMethod(AdminGrpc.getFinalizeUpgradeMethod(), operations.finalization))
-                        .addMethod(bindMethod(AdminGrpc.getApplySchemaMethod(), operations.schemaChange))
                         .build(),
                 health.getHealthService().bindService(),
                 protectReflection(ProtoReflectionServiceV1.newInstance()),
@@ -125,7 +111,7 @@ public final class GrpcServices {
     /** {@link GrpcStreams} serves the calls, so the definition only describes the method for reflection. */
     @SuppressWarnings("unchecked") // The prototype has the type of the request.
     private <Q extends Message, R extends Message> ServerMethodDefinition<Q, R> bindMethod(
-            MethodDescriptor<Q, R> descriptor, Operation<Q, R> operation, IntSupplier maxRequestBytes) {
+            MethodDescriptor<Q, R> descriptor, Operation<Q, R> operation, int maxRequestBytes) {
         Q prototype = Objects.requireNonNull(
                 ((PrototypeMarshaller<Q>) descriptor.getRequestMarshaller()).getMessagePrototype());
         var method = new GrpcCall.Method<>(

@@ -46,9 +46,6 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
     /** All requests of one health or reflection stream, which need no token. */
     public static final int MAX_SERVICE_REQUEST_BYTES = 16 << 10;
 
-    /** Added to the window of a connection with score batches. Five fill the usual one, which would keep their queue in the client. */
-    private static final int BATCH_WINDOW_BYTES = 3 << 20;
-
     private static final AsciiString GRPC_ENCODING = AsciiString.cached("grpc-encoding");
 
     /** A started stream without a call belongs to the health or reflection service. */
@@ -77,8 +74,6 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
 
     /** The handler flushes after each read, so a response that is written during one needs no task for that. */
     private boolean isReadingBody;
-
-    private boolean hasBatchWindow;
 
     /** Installs itself in front of the frame listener of {@code handler}. */
     public GrpcStreams(
@@ -207,8 +202,7 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
     }
 
     /** Authenticates a call. Its stream stays unstarted if that fails. */
-    private void startCall(Stream stream, int streamId, GrpcCall.Method<?, ?> method, Http2Headers headers)
-            throws Http2Exception {
+    private void startCall(Stream stream, int streamId, GrpcCall.Method<?, ?> method, Http2Headers headers) {
         GrpcResponder callResponder = Objects.requireNonNull(responder);
         try {
             admission.access.checkScope(
@@ -222,12 +216,6 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
         stream.call = new GrpcCall<>(method, callResponder, streamId, admission, guard);
         stream.backlogWeight = method.isScoreBatch() ? Limits.SCORE_BATCH_WEIGHT : 1;
         backlog.addCall(stream.backlogWeight);
-        if (method.isScoreBatch() && !hasBatchWindow) {
-            hasBatchWindow = true;
-            handler.decoder()
-                    .flowController()
-                    .incrementWindowSize(handler.connection().connectionStream(), BATCH_WINDOW_BYTES);
-        }
     }
 
     private void scheduleFlush() {

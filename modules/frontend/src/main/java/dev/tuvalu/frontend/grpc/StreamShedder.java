@@ -6,8 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tuvalu.frontend.admission.Admission;
 import dev.tuvalu.frontend.admission.LoadShedder;
-import dev.tuvalu.frontend.admission.ScoringQueue;
-import dev.tuvalu.frontend.admission.ThreadLoad;
 import dev.tuvalu.frontend.operation.Operation;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
@@ -53,7 +51,6 @@ public final class StreamShedder {
     private final ChannelHandlerContext context;
     private final GrpcResponder responder;
     private final Admission admission;
-    private final ThreadLoad threadLoad;
     private final ConnectionBacklog backlog;
     private final Http2Headers refusalTrailers;
     private final LoadShedder shedder = new LoadShedder();
@@ -72,7 +69,6 @@ public final class StreamShedder {
         this.context = context;
         this.responder = responder;
         this.admission = admission;
-        threadLoad = admission.getThreadLoad(context.executor());
         this.backlog = backlog;
         refusalTrailers = GrpcResponder.createErrorHeaders(admission.backlogOverload);
     }
@@ -80,10 +76,7 @@ public final class StreamShedder {
     /** Records the arrival of a stream, and returns whether a sheddable one must go to {@link #shedStream}. */
     boolean isOverloaded() {
         long nowNanos = System.nanoTime();
-        return shedder.shouldRefuse(backlog.isFull(nowNanos), nowNanos)
-                || threadLoad.getScoringScheduler().shouldShedArrival(nowNanos)
-                || exceedsUploadLimit()
-                || exceedsStreamLimit();
+        return shedder.shouldRefuse(backlog.isFull(nowNanos), nowNanos) || exceedsUploadLimit() || exceedsStreamLimit();
     }
 
     void admitStream(int streamId, Starter starter) throws Http2Exception {
@@ -106,7 +99,11 @@ public final class StreamShedder {
             setShedding(true);
             scheduleExpiry();
         }
-        if (exceedsStreamLimit() || threadLoad.getHeaderRefusals().tryAcquireAttempt()) {
+        if (exceedsStreamLimit()
+                || admission
+                        .getThreadLoad(context.executor())
+                        .getHeaderRefusals()
+                        .tryAcquireAttempt()) {
             refuseStream(streamId, operation);
         } else {
             parkedStreams.put(streamId, new ParkedStream(operation, starter, lastShedNanos));
@@ -212,20 +209,9 @@ public final class StreamShedder {
         }
     }
 
-    /** A scoring call that has been parked for too long to meet its latency bound stays so until it expires. */
-    private boolean canAdmitNewestParkedStream(long nowNanos) {
-        if (parkedStreams.isEmpty() || backlog.isFull(nowNanos) || exceedsUploadLimit()) {
-            return false;
-        }
-        ParkedStream newest = parkedStreams.lastEntry().getValue();
-        return !newest.operation().isScoring()
-                || (nowNanos - newest.parkedNanos() < ScoringQueue.MAX_WAIT_NANOS / 2
-                        && !threadLoad.getScoringScheduler().shouldShedArrival(nowNanos));
-    }
-
     private void admitParkedStreams() {
         try {
-            while (canAdmitNewestParkedStream(System.nanoTime())) {
+            while (!parkedStreams.isEmpty() && !backlog.isFull(System.nanoTime()) && !exceedsUploadLimit()) {
                 Map.Entry<Integer, ParkedStream> newest = parkedStreams.pollLastEntry();
                 admitStream(newest.getKey(), newest.getValue().starter());
             }

@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -49,18 +48,11 @@ public final class HttpRoutes {
     private final Map<String, HttpRoute> routesByPath;
 
     public HttpRoutes(
-            Operations operations,
-            Supplier<JsonRequests> requests,
-            AdminService admin,
-            PrometheusMeterRegistry metrics) {
+            Operations operations, JsonRequests requests, AdminService admin, PrometheusMeterRegistry metrics) {
         routesByPath = Map.ofEntries(
                 entry(
                         "/v1/events",
-                        new Call<>(
-                                POST,
-                                operations.events,
-                                reader -> requests.get().readEvents(reader),
-                                JsonResponses::writeMessage)),
+                        new Call<>(POST, operations.events, requests::readEvents, JsonResponses::writeMessage)),
                 entry(
                         "/v1/barrier",
                         new Call<>(
@@ -70,26 +62,16 @@ public final class HttpRoutes {
                                 JsonResponses::writeMessage)),
                 entry(
                         "/v1/rows/delete",
-                        new Call<>(
-                                POST,
-                                operations.deletion,
-                                reader -> requests.get().readDeletion(reader),
-                                JsonResponses::writeMessage)),
-                entry(
-                        "/v1/score",
-                        new Call<>(
-                                POST,
-                                operations.score,
-                                reader -> requests.get().readScore(reader),
-                                JsonResponses::writeScores)),
+                        new Call<>(POST, operations.deletion, requests::readDeletion, JsonResponses::writeMessage)),
+                entry("/v1/score", new Call<>(POST, operations.score, requests::readScore, JsonResponses::writeScores)),
                 entry(
                         "/v1/rows",
                         new Call<>(
                                 POST,
                                 operations.rows,
-                                reader -> requests.get().readRows(reader),
+                                requests::readRows,
                                 JsonResponses.createRowsEncoder(
-                                        () -> requests.get().getSchema().listBiasObjectives()))),
+                                        requests.getSchema().objectives()))),
                 entry(
                         "/v1/status",
                         new Call<>(

@@ -17,7 +17,6 @@ import dev.tuvalu.api.v1.VersionVector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** Encodes responses as JSON. IDs and digests are decimal strings, because JavaScript rounds large numbers. */
 final class JsonResponses {
@@ -91,8 +90,8 @@ final class JsonResponses {
         json.writeEndArray();
     }
 
-    static Encoder<RowsRequest, RowsResponse> createRowsEncoder(Supplier<List<String>> biasObjectives) {
-        return (json, request, response) -> writeRows(json, biasObjectives.get(), request, response);
+    static Encoder<RowsRequest, RowsResponse> createRowsEncoder(List<String> objectives) {
+        return (json, request, response) -> writeRows(json, objectives, request, response);
     }
 
     private static void writeRows(

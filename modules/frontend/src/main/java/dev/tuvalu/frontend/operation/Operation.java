@@ -7,9 +7,7 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.LatencyHistogram;
 import dev.tuvalu.core.security.TokenScope;
-import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.frontend.admission.Reservation;
-import dev.tuvalu.request.UnknownNameException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -31,20 +29,10 @@ public final class Operation<Q, R> {
         long validateRequest(Q request, boolean isJson);
     }
 
-    /** How the calls of an operation are treated while the threads have a backlog. */
-    enum Shedding {
-        NEVER,
-        /** Refused when the queue in front of the I/O thread is full. */
-        ON_BACKLOG,
-        /** Also refused when they have waited for too long to meet the latency bound. */
-        ON_WAIT
-    }
-
     private final String name;
     private final TokenScope scope;
     private final ByteBudget budget;
-    private final Shedding shedding;
-    private final AdminService admin;
+    private final boolean isSheddable;
     private final Validator<Q> validator;
     private final BiFunction<Q, Reservation, CompletableFuture<R>> handler;
     private final Timer successTimer;
@@ -54,16 +42,14 @@ public final class Operation<Q, R> {
             String name,
             TokenScope scope,
             ByteBudget budget,
-            Shedding shedding,
-            AdminService admin,
+            boolean isSheddable,
             MeterRegistry metrics,
             Validator<Q> validator,
             BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
         this.name = name;
         this.scope = scope;
         this.budget = budget;
-        this.shedding = shedding;
-        this.admin = admin;
+        this.isSheddable = isSheddable;
         this.validator = validator;
         this.handler = handler;
         successTimer = LatencyHistogram.buildTimer("tuvalu.api.request.duration")
@@ -86,11 +72,7 @@ public final class Operation<Q, R> {
 
     /** Returns whether a queue in front of the I/O thread refuses this operation's calls. */
     public boolean isSheddable() {
-        return shedding != Shedding.NEVER;
-    }
-
-    public boolean isScoring() {
-        return shedding == Shedding.ON_WAIT;
+        return isSheddable;
     }
 
     Reservation createReservation() {
@@ -111,11 +93,7 @@ public final class Operation<Q, R> {
     public TuvaluException recordFailure(Throwable failure) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         TuvaluException error;
-        if (cause instanceof UnknownNameException && !admin.hasCurrentSchema()) {
-            error = new TuvaluException(
-                    ErrorCode.UNAVAILABLE,
-                    "This node has no recent placement, so its schema may be outdated: " + cause.getMessage());
-        } else if (cause instanceof TuvaluException operationalError) {
+        if (cause instanceof TuvaluException operationalError) {
             error = operationalError;
         } else {
             LOGGER.error("The {} operation failed unexpectedly", name, failure);

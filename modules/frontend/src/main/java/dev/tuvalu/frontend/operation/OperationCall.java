@@ -11,8 +11,6 @@ import dev.tuvalu.frontend.admission.BulkExecutor;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
 import dev.tuvalu.frontend.admission.RequestBody;
 import dev.tuvalu.frontend.admission.Reservation;
-import dev.tuvalu.frontend.admission.ScoringQueue;
-import dev.tuvalu.frontend.admission.ThreadLoad;
 import dev.tuvalu.frontend.admission.UploadPool;
 import io.netty.buffer.ByteBuf;
 import java.io.BufferedInputStream;
@@ -47,7 +45,6 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     private final Operation<Q, R> operation;
     private final Admission admission;
     private final ConnectionGuard connection;
-    private final ThreadLoad threadLoad;
     private final Reservation reservation;
     private final int maxInlineBytes;
     private final long startNanos = System.nanoTime();
@@ -60,8 +57,7 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     public OperationCall(
             Operation<Q, R> operation, Admission admission, ConnectionGuard connection, int maxInlineBytes) {
         this.maxInlineBytes = maxInlineBytes;
-        threadLoad = admission.getThreadLoad(connection.getLoop());
-        body = new RequestBody(threadLoad.getBodyBuffers(), maxInlineBytes);
+        body = new RequestBody(admission.getThreadLoad(connection.getLoop()).getBodyBuffers(), maxInlineBytes);
         this.operation = operation;
         this.admission = admission;
         this.connection = connection;
@@ -190,8 +186,8 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     }
 
     private void startRequest() {
-        long nowNanos = System.nanoTime();
-        if (operation.isSheddable() && !threadLoad.tryAdmitRequest(connection, nowNanos)) {
+        if (operation.isSheddable()
+                && !admission.getThreadLoad(connection.getLoop()).tryAdmitRequest(connection, System.nanoTime())) {
             throw admission.threadOverload;
         }
         reservation.addBytes(Math.max(Reservation.MIN_BYTES, body.getBytes().size()));
@@ -200,17 +196,10 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
         ByteString completeBody = isInline ? body.getBytes() : body.detachBytes();
         endUpload(State.RUNNING);
         holderCount.incrementAndGet();
-        if (!operation.isScoring()) {
-            if (isInline) {
-                executeRequest(completeBody);
-            } else {
-                admission.bulkExecutor.execute(() -> executeRequest(completeBody));
-            }
-        } else if (isInline) {
-            threadLoad.getScoringScheduler().submitCall(new QueuedCall(completeBody), nowNanos);
+        if (isInline) {
+            executeRequest(completeBody);
         } else {
-            admission.bulkScoringCalls.addCall(new QueuedCall(completeBody));
-            admission.bulkExecutor.execute(() -> admission.bulkScoringCalls.executeNextCall(System.nanoTime()));
+            admission.bulkExecutor.execute(() -> executeRequest(completeBody));
         }
     }
 
@@ -272,37 +261,6 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     private void releaseHolder() {
         if (holderCount.decrementAndGet() == 0) {
             reservation.releaseBytes();
-        }
-    }
-
-    private final class QueuedCall implements ScoringQueue.Call {
-        private final ByteString completeBody;
-
-        QueuedCall(ByteString completeBody) {
-            this.completeBody = completeBody;
-        }
-
-        @Override
-        public long getStartNanos() {
-            return startNanos;
-        }
-
-        @Override
-        public int getBodyBytes() {
-            return completeBody.size();
-        }
-
-        @Override
-        public void executeCall() {
-            executeRequest(completeBody);
-        }
-
-        @Override
-        public void refuseCall() {
-            body.clear();
-            reservation.releaseBytes();
-            TuvaluException error = operation.recordFailure(admission.threadOverload);
-            Admission.paceRefusal(threadLoad.getHeaderRefusals(), connection.getLoop(), () -> sendError(error));
         }
     }
 }

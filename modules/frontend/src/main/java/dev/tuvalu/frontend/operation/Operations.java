@@ -4,20 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
-import com.google.protobuf.Message;
 import dev.tuvalu.api.ByteBudget;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.AddFingerprintsRequest;
-import dev.tuvalu.api.v1.AppendEventsRequest;
-import dev.tuvalu.api.v1.ApplySchemaRequest;
-import dev.tuvalu.api.v1.ApplySchemaResponse;
 import dev.tuvalu.api.v1.BarrierRequest;
 import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.CheckStopResponse;
-import dev.tuvalu.api.v1.CheckpointPart;
-import dev.tuvalu.api.v1.CheckpointRequest;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.CreateCutRequest;
 import dev.tuvalu.api.v1.Cut;
@@ -27,16 +20,12 @@ import dev.tuvalu.api.v1.DigestRequest;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainRequest;
 import dev.tuvalu.api.v1.DrainResponse;
-import dev.tuvalu.api.v1.EventEntries;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.FinalizeUpgradeRequest;
-import dev.tuvalu.api.v1.FingerprintPage;
 import dev.tuvalu.api.v1.HealthRequest;
 import dev.tuvalu.api.v1.ListDeletionsRequest;
 import dev.tuvalu.api.v1.ListSourcesRequest;
-import dev.tuvalu.api.v1.ReadEventsRequest;
-import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.api.v1.RemoveNodeRequest;
 import dev.tuvalu.api.v1.RemoveNodeResponse;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
@@ -62,21 +51,18 @@ import dev.tuvalu.api.v1.TopologyRequest;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.api.v1.UpgradeStatus;
 import dev.tuvalu.api.v1.UpgradeStatusRequest;
+import dev.tuvalu.core.data.RequestLimits;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.security.TokenScope;
 import dev.tuvalu.core.service.AdminService;
-import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.frontend.admission.RequestMemory;
 import dev.tuvalu.frontend.admission.Reservation;
-import dev.tuvalu.frontend.operation.Operation.Shedding;
 import dev.tuvalu.request.RequestValidator;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Every call of the public interface, bound to one node's services. Both protocols dispatch to these. */
@@ -86,10 +72,6 @@ public final class Operations {
     public final Operation<DeleteRowsRequest, TokenResponse> deletion;
     public final Operation<SendOperationRequest, TokenResponse> rowOperation;
     public final Operation<ListSourcesRequest, SourceList> sources;
-    public final Operation<ReadEventsRequest, EventEntries> loggedEvents;
-    public final Operation<AppendEventsRequest, TokenResponse> copiedEvents;
-    public final Operation<ReadFingerprintsRequest, FingerprintPage> fingerprints;
-    public final Operation<AddFingerprintsRequest, TokenResponse> copiedFingerprints;
     public final Operation<UpdateSourcesRequest, TokenResponse> sourceUpdate;
     public final Operation<ScoreRequest, ScoreResponse> score;
     public final Operation<ScoreBatchRequest, ScoreBatchResponse> scoreBatch;
@@ -101,7 +83,6 @@ public final class Operations {
     public final Operation<ExportShardRequest, ExportShardResponse> export;
     public final Operation<SnapshotPartRequest, SnapshotPart> snapshot;
     public final Operation<SnapshotStepsRequest, SnapshotSteps> snapshotSteps;
-    public final Operation<CheckpointRequest, CheckpointPart> checkpoint;
     public final Operation<CreateCutRequest, Cut> cut;
     public final Operation<RestoreRowsRequest, RestoreRowsResponse> restoredRows;
     public final Operation<ListDeletionsRequest, DeletionRecord> deletions;
@@ -111,7 +92,6 @@ public final class Operations {
     public final Operation<CheckStopRequest, CheckStopResponse> stopCheck;
     public final Operation<UpgradeStatusRequest, UpgradeStatus> upgradeStatus;
     public final Operation<FinalizeUpgradeRequest, UpgradeStatus> finalization;
-    public final Operation<ApplySchemaRequest, ApplySchemaResponse> schemaChange;
 
     /** Covers the status or the topology of a large cluster. */
     private static final int ADMIN_RESPONSE_BYTES = 64 << 10;
@@ -129,7 +109,8 @@ public final class Operations {
 
     public Operations(
             NodeServices services,
-            Supplier<RequestSchema> schema,
+            RequestValidator validator,
+            RequestMemory memory,
             TokenWaits waits,
             ByteBudget dataBudget,
             MeterRegistry metrics) {
@@ -141,7 +122,7 @@ public final class Operations {
                 TokenScope.WRITE,
                 (request, _) -> {
                     requireService(services.ingest(), "Events", "an ingest node");
-                    schema.get().validator.validateEvents(request);
+                    validator.validateEvents(request);
                     return RequestMemory.estimateEvents(request);
                 },
                 (request, _) -> requireNonNull(services.ingest()).sendEvents(request));
@@ -158,7 +139,7 @@ public final class Operations {
                 TokenScope.ADMIN,
                 (request, _) -> {
                     requireService(services.ingest(), "Deletions", "an ingest node");
-                    schema.get().validator.validateDeletion(request);
+                    validator.validateDeletion(request);
                     return RequestMemory.estimateOperation(request);
                 },
                 (request, _) -> requireNonNull(services.ingest()).deleteRows(request));
@@ -181,42 +162,31 @@ public final class Operations {
                 (request, _) -> request.getAtToken().isEmpty()
                         ? requireNonNull(services.ingest()).listSources()
                         : requireNonNull(services.ingest()).listSourcesAt(request.getAtToken()));
-        loggedEvents = createLogOperation(
-                "read_events", services, schema.get().validator::validateEventRead, IngestService::readEvents);
-        copiedEvents = createLogOperation(
-                "append_events", services, schema.get().validator::validateEventAppend, IngestService::appendEvents);
-        fingerprints = createLogOperation(
-                "read_fingerprints",
-                services,
-                schema.get().validator::validateFingerprintRead,
-                IngestService::readFingerprints);
-        copiedFingerprints = createLogOperation(
-                "add_fingerprints",
-                services,
-                schema.get().validator::validateFingerprints,
-                IngestService::addFingerprints);
         sourceUpdate = createDataOperation(
                 "source_update",
                 TokenScope.ADMIN,
                 (request, _) -> {
                     requireService(services.ingest(), "Source requests", "an ingest node");
-                    schema.get().validator.validateSourceUpdate(request);
+                    validator.validateSourceUpdate(request);
                     return RequestMemory.estimateOperation(request);
                 },
                 (request, _) -> requireNonNull(services.ingest()).updateSources(request));
-        score = createScoringOperation(
+        score = createDataOperation(
                 "score",
+                TokenScope.READ,
                 (request, _) -> {
                     requireService(services.scoring(), "Score requests", "a replica");
-                    schema.get().validator.validateScore(request);
-                    return schema.get().memory.estimateScore(request);
+                    validator.validateScore(request);
+                    return memory.estimateScore(request);
                 },
                 (request, reservation) ->
                         waits.scoreCandidates(requireNonNull(services.scoring()), request, reservation));
-        scoreBatch = createScoringOperation(
+        int maxIdCount = RequestLimits.fromSchema(memory.schema()).maxIds();
+        scoreBatch = createDataOperation(
                 "score_batch",
+                TokenScope.READ,
                 (request, _) -> {
-                    ScoreBatchHandler.validateBatch(request, schema.get().maxIdCount);
+                    ScoreBatchHandler.validateBatch(request, maxIdCount);
                     return 0;
                 },
                 new ScoreBatchHandler(score)::scoreBatch);
@@ -225,15 +195,15 @@ public final class Operations {
                 TokenScope.READ,
                 (request, isJson) -> {
                     requireService(services.rows(), "Row requests", "a replica or a trainer");
-                    schema.get().validator.validateRows(request);
-                    return schema.get().memory.estimateRows(request, isJson);
+                    validator.validateRows(request);
+                    return memory.estimateRows(request, isJson);
                 },
                 (request, reservation) -> waits.getRows(requireNonNull(services.rows()), request, reservation));
         snapshot = createDataOperation(
                 "snapshot",
                 TokenScope.ADMIN,
                 (request, _) -> {
-                    schema.get().validator.validateSnapshotPart(request);
+                    validator.validateSnapshotPart(request);
                     return Limits.MAX_OPERATION_BYTES;
                 },
                 (request, _) -> admin.readSnapshotPart(request));
@@ -241,18 +211,10 @@ public final class Operations {
                 "snapshot_steps",
                 TokenScope.ADMIN,
                 (request, _) -> {
-                    schema.get().validator.validateSnapshotSteps(request);
+                    validator.validateSnapshotSteps(request);
                     return request.getMaxBytes();
                 },
                 (request, _) -> admin.readSnapshotSteps(request));
-        checkpoint = createDataOperation(
-                "checkpoint",
-                TokenScope.ADMIN,
-                (request, _) -> {
-                    schema.get().validator.validateCheckpoint(request);
-                    return Limits.MAX_OPERATION_BYTES;
-                },
-                (request, _) -> admin.readCheckpoint(request));
         cut = createAdminOperation("cut", TokenScope.ADMIN, admin::createCut);
         restoredRows = createDataOperation(
                 "restore_rows",
@@ -263,16 +225,16 @@ public final class Operations {
                 "deletions",
                 TokenScope.WRITE,
                 (request, _) -> {
-                    schema.get().validator.validateSnapshotPart(convertToPartRequest(request));
+                    validator.validateSnapshotPart(convertToPartRequest(request));
                     return Limits.MAX_OPERATION_BYTES;
                 },
-                (request, _) ->
-                        admin.readSnapshotPart(convertToPartRequest(request)).thenApply(Operations::extractDeletions));
+                (request, _) -> admin.readSnapshotPart(convertToPartRequest(request))
+                        .thenApply(part -> part.getLifecycle().getDeletions()));
         export = createDataOperation(
                 "export",
                 TokenScope.ADMIN,
                 (request, _) -> {
-                    schema.get().validator.validateExport(request);
+                    validator.validateExport(request);
                     return EXPORT_RESPONSE_BYTES;
                 },
                 (request, _) -> admin.exportShard(request));
@@ -295,14 +257,8 @@ public final class Operations {
                 "finalize_upgrade",
                 TokenScope.ADMIN,
                 request -> completedFuture(admin.finalizeUpgrade(request.getClusterVersion())));
-        schemaChange = createAdminOperation(
-                "apply_schema",
-                TokenScope.ADMIN,
-                request -> completedFuture(ApplySchemaResponse.newBuilder()
-                        .setInEffect(admin.applySchema(request.getConfig()))
-                        .build()));
         digest = createAdminOperation("digest", TokenScope.ADMIN, (request, reservation) -> {
-            schema.get().validator.validateDigest(request);
+            validator.validateDigest(request);
             return reservation.failOnAbandonment(admin.getDigest(request));
         });
     }
@@ -312,28 +268,7 @@ public final class Operations {
             TokenScope scope,
             Operation.Validator<Q> validator,
             BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
-        return new Operation<>(name, scope, dataBudget, Shedding.ON_BACKLOG, admin, metrics, validator, handler);
-    }
-
-    private <Q, R> Operation<Q, R> createScoringOperation(
-            String name, Operation.Validator<Q> validator, BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
-        return new Operation<>(name, TokenScope.READ, dataBudget, Shedding.ON_WAIT, admin, metrics, validator, handler);
-    }
-
-    private <Q extends Message, R> Operation<Q, R> createLogOperation(
-            String name,
-            NodeServices services,
-            Consumer<Q> validateRequest,
-            BiFunction<IngestService, Q, CompletableFuture<R>> handler) {
-        return createDataOperation(
-                name,
-                TokenScope.ADMIN,
-                (request, _) -> {
-                    requireService(services.ingest(), "Calls on event logs", "an ingest node");
-                    validateRequest.accept(request);
-                    return ADMIN_RESPONSE_BYTES + RequestMemory.estimateOperation(request);
-                },
-                (request, _) -> handler.apply(requireNonNull(services.ingest()), request));
+        return new Operation<>(name, scope, dataBudget, true, metrics, validator, handler);
     }
 
     private <Q, R> Operation<Q, R> createAdminOperation(
@@ -343,8 +278,7 @@ public final class Operations {
 
     private <Q, R> Operation<Q, R> createAdminOperation(
             String name, TokenScope scope, BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
-        return new Operation<>(
-                name, scope, adminBudget, Shedding.NEVER, admin, metrics, (_, _) -> ADMIN_RESPONSE_BYTES, handler);
+        return new Operation<>(name, scope, adminBudget, false, metrics, (_, _) -> ADMIN_RESPONSE_BYTES, handler);
     }
 
     private static SnapshotPartRequest convertToPartRequest(ListDeletionsRequest request) {
@@ -353,19 +287,6 @@ public final class Operations {
                 .setMinToken(request.getMinToken())
                 .setLifecycleOnly(true)
                 .build();
-    }
-
-    /**
-     * The beginning of a restore fences a consumer's batches until it has read the deletions again. Refusing that read keeps its
-     * offsets constant until the restore has rewound them, so that no record is trained both before and after the rewind.
-     */
-    private static DeletionRecord extractDeletions(SnapshotPart part) {
-        if (part.getLifecycle().getOperationState().getIncompleteRestore().getRewindsSources()) {
-            throw new TuvaluException(
-                    ErrorCode.UNAVAILABLE,
-                    "Consumers wait until the restore with --rewind-sources has finished; if its command has ended, run it again");
-        }
-        return part.getLifecycle().getDeletions();
     }
 
     private void requireService(@Nullable Object service, String callName, String expectedNode) {

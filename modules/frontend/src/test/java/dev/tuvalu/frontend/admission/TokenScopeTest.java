@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.CheckpointRequest;
 import dev.tuvalu.api.v1.CreateCutRequest;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.ExportShardRequest;
@@ -59,7 +58,6 @@ class TokenScopeTest {
                     fixture.grpc.exportShard(ExportShardRequest.getDefaultInstance()),
                     fixture.grpc.readSnapshotPart(SnapshotPartRequest.getDefaultInstance()),
                     fixture.grpc.readSnapshotSteps(SnapshotStepsRequest.getDefaultInstance()),
-                    fixture.grpc.readCheckpoint(CheckpointRequest.getDefaultInstance()),
                     fixture.grpc.createCut(CreateCutRequest.getDefaultInstance()),
                     fixture.grpc.restoreRows(RestoreRowsRequest.getDefaultInstance()),
                     fixture.grpc.updateSources(UpdateSourcesRequest.getDefaultInstance()),

@@ -106,8 +106,7 @@ public final class FingerprintEditor {
         for (Source source : sources) {
             Optional<ReplayGap> gap = ReplayGap.parseName(source.getName());
             if (gap.map(stored -> source.getOffset() < stored.endOffset())
-                    .orElse(!SourceNames.isLostOffsetsMarker(source.getName())
-                            && !SourceNames.isPromotionMarker(source.getName()))) {
+                    .orElse(!SourceNames.isLostOffsetsMarker(source.getName()))) {
                 builder.addRemovedNames(source.getName());
                 gap.ifPresent(stored -> builder.addSourcesBuilder()
                         .setName(reserveName(stored.markUncertain(), partitionCount, usedNames)));

@@ -1,10 +1,5 @@
 package dev.tuvalu.ingest.deduplication;
 
-import com.google.protobuf.ByteString;
-import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.FingerprintPage;
-import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
@@ -15,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * The committed batches of one partition that are within the retry horizon.
@@ -29,7 +23,6 @@ import java.util.stream.IntStream;
 public final class FingerprintIndex {
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final long MILLIS_PER_SECOND = 1000;
-    private static final long PAGE_FINGERPRINT_COUNT = 100_000;
 
     private final FingerprintSet set = new FingerprintSet();
     private final ArrayDeque<SecondCount.Builder> counts = new ArrayDeque<>();
@@ -103,11 +96,7 @@ public final class FingerprintIndex {
         if (batches.isEmpty()) {
             return;
         }
-        long addedCount = batches.size();
         for (StoredBatch batch : batches) {
-            if (batch.hasCarriedFingerprints()) {
-                addedCount += set.addAbsentFingerprints(batch.getCarriedFingerprints(), second);
-            }
             if (batch.hasFingerprintLossAcceptance()) {
                 lostFingerprintsSecond = 0;
             }
@@ -119,27 +108,8 @@ public final class FingerprintIndex {
         if (counts.isEmpty() || counts.getLast().getSecond() != second) {
             counts.add(SecondCount.newBuilder().setSecond(second));
         }
-        counts.getLast().setFingerprintCount(counts.getLast().getFingerprintCount() + addedCount);
-        size += addedCount;
-    }
-
-    /** Returns the next segments, of which the caller's loop scans a bounded part. */
-    public FingerprintPage.Builder readPage(ReadFingerprintsRequest request) {
-        if (hasLostFingerprints() || !uncertainSeconds.isEmpty() || !set.isExpired(lastRoutingHashSecond)) {
-            throw new TuvaluException(
-                    ErrorCode.DATA_LOSS,
-                    "After a repair or an upgrade, the fingerprints of partition %d do not identify its saved batches until ingest.retry_horizon has passed"
-                            .formatted(request.getPartition()));
-        }
-        long minSecond = request.hasMaxAgeSeconds()
-                ? convertToSecond(getClockMillis()) - 1 - Integer.toUnsignedLong(request.getMaxAgeSeconds())
-                : 0;
-        long segmentCount = Math.max(1, FingerprintSet.SEGMENT_COUNT * PAGE_FINGERPRINT_COUNT / (size + 1));
-        int endSegment = (int) Math.min(FingerprintSet.SEGMENT_COUNT, request.getFirstSegment() + segmentCount);
-        var page = FingerprintPage.newBuilder().setNextSegment(endSegment % FingerprintSet.SEGMENT_COUNT);
-        return page.setFingerprints(ByteString.copyFrom(IntStream.range(request.getFirstSegment(), endSegment)
-                .mapToObj(segment -> set.encodeFingerprints(segment, minSecond))
-                .toList()));
+        counts.getLast().setFingerprintCount(counts.getLast().getFingerprintCount() + batches.size());
+        size += batches.size();
     }
 
     void writeHeader(PartitionHeader.Builder header) {

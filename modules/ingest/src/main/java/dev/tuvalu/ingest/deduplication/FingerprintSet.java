@@ -2,7 +2,6 @@ package dev.tuvalu.ingest.deduplication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.tuvalu.api.Fingerprint;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -82,34 +81,6 @@ public final class FingerprintSet {
             segments[index] = rebuildSegment(segments[index]);
         }
         segments[index].put(high, low, second);
-    }
-
-    /** Takes a result of {@link #encodeFingerprints} in a random order, and returns the number of new fingerprints. */
-    int addAbsentFingerprints(ByteString encoded, int second) {
-        int addedCount = 0;
-        ByteBuffer fingerprints = encoded.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-        while (fingerprints.hasRemaining()) {
-            long high = fingerprints.getLong();
-            long low = fingerprints.getLong();
-            if (!contains(high, low)) {
-                add(high, low, second);
-                addedCount++;
-            }
-        }
-        return addedCount;
-    }
-
-    /** Returns the unexpired fingerprints of one segment from {@code minSecond} on, without their seconds. */
-    ByteString encodeFingerprints(int index, long minSecond) {
-        Segment segment = segments[index];
-        var fingerprints = ByteBuffer.allocate(segment.occupiedCount * Fingerprint.SIZE_BYTES)
-                .order(ByteOrder.LITTLE_ENDIAN);
-        for (int slot = 0; slot < segment.seconds.length; slot++) {
-            if (segment.seconds[slot] >= Math.max(oldestSecond, minSecond)) {
-                fingerprints.putLong(segment.highs[slot]).putLong(segment.lows[slot]);
-            }
-        }
-        return ByteString.copyFrom(fingerprints.flip());
     }
 
     boolean isExpired(int second) {

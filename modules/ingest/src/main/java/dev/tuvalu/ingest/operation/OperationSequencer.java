@@ -83,7 +83,7 @@ public final class OperationSequencer {
 
     /** Thread-safe. */
     public CompletableFuture<Token> sendOperation(String batchId, RowOperation operation) {
-        AppendBatchRequest batch = encodeOperation(batchId, operation, loop.getUnixMillis());
+        AppendBatchRequest batch = encodeOperation(batchId, operation);
         if (beginsRestore(operation) || operation.hasCarriedDeletions()) {
             AppendBatchRequest fence = addFence(batch, RowKeys.getDefaultInstance());
             return LoopFutures.callOnLoop(loop, () -> appendWithMarkers(fence), Function.identity());
@@ -91,18 +91,15 @@ public final class OperationSequencer {
         return LoopFutures.callOnLoop(loop, () -> appendAfterBarrier(batch), Function.identity());
     }
 
-    /** {@code originalUnixMillis} is 0, unless a follower repeats another cluster's deletion. Thread-safe. */
-    public CompletableFuture<Token> sendDeletion(String batchId, RowOperation operation, long originalUnixMillis) {
-        long unixMillis = originalUnixMillis == 0 ? loop.getUnixMillis() : originalUnixMillis;
-        AppendBatchRequest batch = encodeOperation(batchId, operation, unixMillis);
+    /** Thread-safe. */
+    public CompletableFuture<Token> sendDeletion(String batchId, RowOperation operation) {
+        AppendBatchRequest batch = encodeOperation(batchId, operation);
         RowKeys keys = operation.getDeletedKeys();
         AppendBatchRequest.Builder unfenced =
                 encodeOperation(
                                 batchId,
-                                RowOperation.newBuilder().setAnnouncedKeys(keys).build(),
-                                unixMillis)
+                                RowOperation.newBuilder().setAnnouncedKeys(keys).build())
                         .toBuilder()
-                        .setFromFollower(originalUnixMillis != 0)
                         .setRoutingHashHigh(batch.getRoutingHashHigh())
                         .setDeadlineNanos(batch.getDeadlineNanos());
         var record = DeletionAnnouncement.newBuilder()
@@ -234,13 +231,13 @@ public final class OperationSequencer {
     }
 
     /** The routing hash is the number of the partition, which the fingerprint selects. The beginnings of restores share one, which orders them. */
-    private AppendBatchRequest encodeOperation(String batchId, RowOperation operation, long unixMillis) {
+    private AppendBatchRequest encodeOperation(String batchId, RowOperation operation) {
         ByteString bytes = operation.toByteString();
         Fingerprint fingerprint = Fingerprint.computeForOperation(batchId, bytes);
         if (operation.hasDeletedKeys() || operation.hasAnnouncedKeys()) {
             // The time differs between attempts, so the fingerprint omits it.
             bytes = operation.toBuilder()
-                    .setDeletionTimestamp(unixMillis)
+                    .setDeletionTimestamp(loop.getUnixMillis())
                     .build()
                     .toByteString();
         }

@@ -29,16 +29,12 @@ public final class OperationValidator {
     /** Validates an operation for an event log. */
     public static void validateOperation(Schema schema, Config config, RowOperation operation) {
         validateMaximum("restore_sequence", operation.getRestoreSequence(), 0);
-        if (operation.getResumesTraining() || (operation.hasRollback() && operation.getRestorePhaseValue() == 0)) {
-            throw ErrorMessages.createInvalidArgument(
-                    "operation", "must not have resumes_training, or rollback without restore_phase");
-        }
         if (operation.getFinalSequencesCount() > 0) {
             validateSize(
                     "final_sequences",
                     operation.getFinalSequencesCount(),
                     operation.getRestorePhase() == RowOperation.RestorePhase.RESTORE_PHASE_FINISH
-                            ? schema.shardCount() + (operation.hasRollback() ? 1 : 0)
+                            ? schema.shardCount()
                             : 0);
         }
         validateSparseParts(schema, operation);
@@ -48,36 +44,27 @@ public final class OperationValidator {
     }
 
     /** Validates an operation that goes directly to a shard's owner. */
-    public static void validateRestoredRows(Schema schema, Config config, RestoreRowsRequest request) {
-        if (Integer.compareUnsigned(request.getShard(), schema.getDenseShard()) > 0) {
+    public static void validateRestoredRows(Schema schema, RestoreRowsRequest request) {
+        if (Integer.compareUnsigned(request.getShard(), schema.shardCount()) >= 0) {
             throw ErrorMessages.createInvalidArgument(
                     "shard",
                     "is %s; expected 0 to %d"
-                            .formatted(Integer.toUnsignedString(request.getShard()), schema.getDenseShard()));
+                            .formatted(Integer.toUnsignedString(request.getShard()), schema.shardCount() - 1));
         }
         RowOperation operation = request.getOperation();
-        RowOperation.Builder remainder =
-                operation.toBuilder().clearRestoreId().clearRestoreSequence().clearResumesTraining();
-        if (request.getShard() == schema.getDenseShard()) {
-            remainder.clearDenseModel();
-        } else {
-            remainder.clearReplacedRange().clearDeletedKeys().clearWrittenRows().clearAllowEviction();
-        }
-        if (operation.getRestoreId() == 0
-                || operation.getRestoreSequence() == 0
-                || remainder.build().getSerializedSize() > 0) {
+        RowOperation remainder = operation.toBuilder()
+                .clearReplacedRange()
+                .clearWrittenRows()
+                .clearAllowEviction()
+                .clearRestoreId()
+                .clearRestoreSequence()
+                .build();
+        if (operation.getRestoreId() == 0 || operation.getRestoreSequence() == 0 || remainder.getSerializedSize() > 0) {
             throw ErrorMessages.createInvalidArgument(
                     "operation",
-                    "must have restore_id and restore_sequence, and may otherwise have only resumes_training and the shard's"
-                            + " dense_model, or its replaced_range, deleted_keys, written_rows and allow_eviction");
-        }
-        if (operation.hasDenseModel()) {
-            validateDenseModel(schema, ModelSettings.fromConfig(config), operation.getDenseModel());
+                    "must have restore_id and restore_sequence, and may otherwise have only replaced_range, written_rows and allow_eviction");
         }
         validateSparseParts(schema, operation);
-        if (!RowOperations.hasOnlyKeysOfShard(operation.getDeletedKeys(), request.getShard(), schema.shardCount())) {
-            throw createError("deleted_keys", "has a key of another shard than " + request.getShard());
-        }
         if (!RowOperations.hasOnlyKeysOfShard(
                 operation.getWrittenRows().getKeys(), request.getShard(), schema.shardCount())) {
             throw createError("written_rows.keys", "has a key of another shard than " + request.getShard());

@@ -1,16 +1,11 @@
 package dev.tuvalu.ingest.partition;
 
 import com.google.protobuf.ByteString;
-import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.EventMessage;
-import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.log.EntryWindow;
-import dev.tuvalu.log.LogTruncatedException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Streams a partition's entries to workers: recent ones from memory, older ones from the ledgers. An entry is sent as
@@ -20,7 +15,6 @@ final class EventServer {
     private static final long WINDOW_BYTES = 16 << 20;
     private static final int WINDOW_ENTRIES = 8192;
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
-    private static final int MAX_READ_BYTES = 2 << 20;
 
     /** One worker's stream. */
     static final class Subscriber {
@@ -94,35 +88,6 @@ final class EventServer {
         subscribers.clear();
         provisionalEntries.clear();
         window.reset(0);
-    }
-
-    /** Returns at least one entry. {@code offset} must be below the committed end. */
-    CompletableFuture<List<ByteString>> readCommittedEntries(long offset, long logStartOffset) {
-        // The window may still have the entry, but a reader must not depend on that.
-        if (offset < logStartOffset) {
-            return CompletableFuture.failedFuture(createTruncationError(offset, logStartOffset));
-        }
-        if (offset >= window.getStartOffset()) {
-            return CompletableFuture.completedFuture(window.readEntries(offset, MAX_READ_BYTES));
-        }
-        return new LoopFutures(context.loop())
-                .handleFailure(
-                        context.eventLog().readEntries(offset, getCommittedOffset(), MAX_READ_BYTES),
-                        error -> CompletableFuture.failedFuture(
-                                error instanceof LogTruncatedException truncation
-                                        ? createTruncationError(offset, truncation.getStartOffset())
-                                        : error));
-    }
-
-    private TuvaluException createTruncationError(long offset, long startOffset) {
-        return new TuvaluException(
-                ErrorCode.DATA_LOSS,
-                "The event log of partition %d no longer has offset %d, and starts at %d. Trained events are kept for log.retention=%ds, or less while the storage nodes are short of space"
-                        .formatted(
-                                context.partition(),
-                                offset,
-                                startOffset,
-                                context.settings().retention().toSeconds()));
     }
 
     private long getCommittedOffset() {

@@ -3,9 +3,6 @@ package dev.tuvalu.ingest.partition;
 import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.EventEntries;
-import dev.tuvalu.api.v1.FingerprintPage;
-import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.EventMessage;
@@ -80,7 +77,7 @@ public final class Partition {
     private final Backoff backoff;
     private Scope attempt;
     private int failureCount;
-    private volatile @Nullable String refusal;
+    private volatile boolean hasLostFingerprints;
     private volatile Progress progress = new Progress(State.UNASSIGNED, 0, OptionalLong.empty(), 0, 0, 0);
 
     public Partition(PartitionContext context, Cluster cluster) {
@@ -100,9 +97,9 @@ public final class Partition {
         return progress;
     }
 
-    /** Returns why a promotion or the {@link RepairGuard} refuses new batches, if this node leads the partition. Thread-safe. */
-    public Optional<String> findRefusal() {
-        return Optional.ofNullable(refusal).filter(_ -> progress.state() == State.LEADING);
+    /** Returns whether this node leads the partition, and the {@link RepairGuard} refuses new batches. Thread-safe. */
+    public boolean hasLostFingerprints() {
+        return hasLostFingerprints && progress.state() == State.LEADING;
     }
 
     /** Thread-safe. */
@@ -175,22 +172,6 @@ public final class Partition {
                 .mapValue(
                         currentLeader.readHead(true),
                         _ -> currentLeader.getSourceHistory().listSourcesAt(offset)));
-    }
-
-    public CompletableFuture<EventEntries> readEntries(long offset) {
-        return callLeader(currentLeader -> currentLeader.readEntries(offset));
-    }
-
-    /** The head proves that no other leader has saved a batch before this call. */
-    public CompletableFuture<FingerprintPage> readFingerprints(ReadFingerprintsRequest request) {
-        return callLeader(currentLeader -> new LoopFutures(loop).mapValue(currentLeader.readHead(true), _ -> {
-            CommittedState state = currentLeader.getState();
-            return state.fingerprints()
-                    .readPage(request)
-                    .setHasPendingDeletion(
-                            state.deletions().findOldestAnnouncement().isPresent())
-                    .build();
-        }));
     }
 
     /** Accepts a worker's stream, also while recovering. Thread-safe. */
@@ -268,9 +249,7 @@ public final class Partition {
 
     private void recordCommit(CommittedState state) {
         takeoverError = "";
-        refusal = state.fingerprints().hasLostFingerprints()
-                ? RepairGuard.LOST_FINGERPRINTS_MESSAGE
-                : state.sources().findRefusal(/* isFromFollower= */ false);
+        hasLostFingerprints = state.fingerprints().hasLostFingerprints();
         resetBackoff();
         progress = new Progress(
                 State.LEADING,

@@ -2,7 +2,6 @@ package dev.tuvalu.ingest.partition;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
-import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.StoredBatch;
@@ -30,14 +29,6 @@ record PartitionBudgets(PartitionContext context, CommittedState state, Uncommit
         long maxFingerprints = settings.getMaxFingerprints(batch.getLabels().size());
         if (!batch.hasSource() && state.fingerprints().getSize() + uncommitted.getCount() >= maxFingerprints) {
             return context.metrics().recordRefusal(Refusal.FINGERPRINTS, context.partition(), maxFingerprints);
-        }
-        long carriedCount = batch.getCarriedFingerprints().size() / Fingerprint.SIZE_BYTES;
-        if (carriedCount > 0
-                && state.fingerprints().getSize() + carriedCount > settings.maxPartitionFingerprints() * 3 / 4) {
-            return ErrorMessages.createTooLarge(
-                    "fingerprints",
-                    "would fill three quarters of the %d fingerprints of partition %d; raise ingest.max_fingerprints, or the heap of the ingest nodes"
-                            .formatted(settings.maxPartitionFingerprints(), context.partition()));
         }
         if (state.backlog().getSizeBytes() + uncommitted.getSizeBytes() >= settings.maxPartitionBacklogBytes()) {
             return context.metrics()

@@ -14,20 +14,18 @@ import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogSettings;
 import dev.tuvalu.log.StoredNames;
 import java.time.Duration;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The loop, storage and settings of one partition, which outlive its leaderships. */
 public record PartitionContext(
         int partition,
-        Supplier<Schema> schema,
+        Schema schema,
         EventLoop loop,
         ClusterClock clock,
         Log eventLog,
         CheckpointStore checkpoints,
         IngestSettings settings,
         Supplier<Duration> heartbeatInterval,
-        LongSupplier spareDiskBytes,
         RequestDeadlines deadlines,
         OperationSequencer sequencer,
         IngestMetrics metrics) {
@@ -38,21 +36,19 @@ public record PartitionContext(
             ClusterClock clock,
             Storage storage,
             IngestSettings settings,
-            LongSupplier spareDiskBytes,
             RequestDeadlines deadlines,
             OperationSequencer sequencer,
             IngestMetrics metrics) {
         EventLoop loop = node.dataLoops().get(partition % node.dataLoops().size());
         return new PartitionContext(
                 partition,
-                node::schema,
+                node.schema(),
                 loop,
                 clock,
                 new Log(StoredNames.getEventLogName(partition), storage, loop, LogSettings.fromConfig(node.config())),
                 new CheckpointStore(StoredNames.getFingerprintCheckpointName(partition), storage, loop),
                 settings,
                 node.liveConfig().followConfig(Timing::getHeartbeatInterval),
-                spareDiskBytes,
                 deadlines,
                 sequencer,
                 metrics);

@@ -2,15 +2,11 @@ package dev.tuvalu.ingest.partition;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.EventEntries;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.core.proto.StoredBatch;
-import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.storage.EventEntryCodec;
@@ -35,13 +31,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariants:
  *
  * <ul>
- *   <li>A batch is appended only if it passes the {@link DuplicateDetector}, the markers of a promotion, its {@link RequestDeadlines deadline}, the {@link
+ *   <li>A batch is appended only if it passes the {@link DuplicateDetector}, its {@link RequestDeadlines deadline}, the {@link
  *       SourceFences} and the {@link PartitionBudgets}, in that order.
  *   <li>A source's offset is compared only while no pending batch changes it.
- *   <li>No event, source's batch or announcement follows a marker of a promotion that refuses it.
  *   <li>A batch and its duplicates are acknowledged only after its commit.
  *   <li>A head, the absence of a batch, or the offsets in a refusal, are returned only after the commit of an append that began after the request.
- *   <li>Events are truncated only below the trained offset, the checkpoint's offset and the retained offset.
+ *   <li>Events are truncated only below both the trained offset and the checkpoint's offset.
  * </ul>
  */
 public final class PartitionLeader {
@@ -81,16 +76,12 @@ public final class PartitionLeader {
     private final ArrayDeque<StoredBatch> queuedBatches = new ArrayDeque<>();
     /** The result of the head requests that wait for the next append to begin. */
     private @Nullable CompletableFuture<Long> requestedHead;
-    /** Completes for the readers that wait at the end of the log. */
-    private @Nullable CompletableFuture<Long> nextCommit;
 
     private long queuedEventCount;
     private int appendsInFlight;
     private long lastAppendNanos;
     /** The start of the latest committed append, or of this leadership. */
     private long provedAtNanos;
-    /** The entries from this offset on are within {@code log.retention}, and fit the disks. */
-    private long retainedOffset;
 
     private boolean headIsUrgent;
     private boolean flushScheduled;
@@ -141,12 +132,6 @@ public final class PartitionLeader {
         if (original != null) {
             return acknowledgeDuplicate(batch, original);
         }
-        String promotionRefusal = isRefusable(batch) ? state.sources().findRefusal(request.getFromFollower()) : null;
-        if (promotionRefusal != null) {
-            return CompletableFuture.completedFuture(AppendBatchResponse.newBuilder()
-                    .setRefusal(promotionRefusal)
-                    .build());
-        }
         if (context.deadlines().isExpired(request)) {
             return CompletableFuture.completedFuture(EXPIRED_RESPONSE);
         }
@@ -177,44 +162,12 @@ public final class PartitionLeader {
         return requestedHead;
     }
 
-    /** Returns committed entries from {@code offset}, and at least one. */
-    CompletableFuture<EventEntries> readEntries(long offset) {
-        var futures = new LoopFutures(context.loop());
-        if (offset > state.getEndOffset()) {
-            return futures.chainStage(readHead(/* isUrgent= */ true), _ -> {
-                if (offset > state.getEndOffset()) {
-                    throw ErrorMessages.createInvalidArgument(
-                            "offset",
-                            "is %d; the event log of partition %d ends at %d"
-                                    .formatted(offset, context.partition(), state.getEndOffset()));
-                }
-                return readEntries(offset);
-            });
-        }
-        if (offset == state.getEndOffset()) {
-            if (nextCommit == null) {
-                nextCommit = new CompletableFuture<>();
-            }
-            return futures.chainStage(nextCommit, _ -> readEntries(offset));
-        }
-        return futures.mapValue(
-                eventServer.readCommittedEntries(offset, writer.getStartOffset()),
-                entries -> EventEntries.newBuilder()
-                        .addAllEntries(entries)
-                        .setStartOffset(writer.getStartOffset())
-                        .setEndOffset(state.getEndOffset())
-                        .build());
-    }
-
     /** Fails every pending request with {@code cause}. The outcome of each pending batch is unknown. */
     void stop(TuvaluException cause) {
         writer.close();
         uncommitted.failBatches(cause);
         if (requestedHead != null) {
             requestedHead.completeExceptionally(cause);
-        }
-        if (nextCommit != null) {
-            nextCommit.completeExceptionally(cause);
         }
     }
 
@@ -223,7 +176,7 @@ public final class PartitionLeader {
         return readHead(/* isUrgent= */ true).thenCompose(_ -> result);
     }
 
-    /** Returns a pending commit that may change an offset or a marker on which the request depends. */
+    /** Returns a pending commit that may change an offset on which the request depends. */
     private @Nullable CompletableFuture<?> findOffsetChange(AppendBatchRequest request) {
         if (request.getBatch().hasSource()) {
             return uncommitted.findOffsetChange(BatchEncoder.getFingerprint(request.getBatch()));
@@ -234,12 +187,7 @@ public final class PartitionLeader {
                 return change;
             }
         }
-        return isRefusable(request.getBatch()) ? uncommitted.findPromotionMarker() : null;
-    }
-
-    /** A deletion that has been announced must still be completed. */
-    private static boolean isRefusable(StoredBatch batch) {
-        return !batch.getLabels().isEmpty() || batch.hasSource() || batch.hasAnnouncement();
+        return null;
     }
 
     private CompletableFuture<AppendBatchResponse> acknowledgeDuplicate(
@@ -270,10 +218,6 @@ public final class PartitionLeader {
     private void sendHeartbeats() {
         sourceHistory.dropTrainedChanges(state.backlog().getTrainedOffset(), scope.getNanos());
         fences.dropOldFences(scope.getNanos());
-        // Retained entries are not spare, so all partitions together take at most half of the space that would be.
-        retainedOffset = writer.findRetainedOffset(
-                context.settings().retention(),
-                context.spareDiskBytes().getAsLong() / context.settings().partitionCount());
         Duration interval = context.heartbeatInterval().get();
         long nowNanos = scope.getNanos();
         if (nowNanos - lastAppendNanos > interval.toNanos() / 2 && appendsInFlight < MAX_APPENDS_IN_FLIGHT) {
@@ -307,9 +251,7 @@ public final class PartitionLeader {
 
     private void appendEntry() {
         List<StoredBatch> batches = takeBatches();
-        ByteString entry = EventEntryCodec.encodeEntry(
-                appendClock.setAppendTimes(batches, scope.getNanos()),
-                context.loop().getUnixMillis());
+        ByteString entry = EventEntryCodec.encodeEntry(appendClock.setAppendTimes(batches, scope.getNanos()));
         appendsInFlight++;
         long startNanos = scope.getNanos();
         lastAppendNanos = startNanos;
@@ -342,8 +284,8 @@ public final class PartitionLeader {
             if (!batches.isEmpty()
                     && (eventCount > context.settings().maxEntryEvents()
                             || idCount > context.settings().maxEntryIds()
-                            || needsOwnEntry(batches.getFirst())
-                            || needsOwnEntry(queuedBatches.element()))) {
+                            || hasOperation(batches.getFirst())
+                            || hasOperation(queuedBatches.element()))) {
                 break;
             }
             queuedEventCount -= queuedBatches.element().getLabels().size();
@@ -352,12 +294,9 @@ public final class PartitionLeader {
         return batches;
     }
 
-    /** An entry is applied atomically, and an operation takes a step of its own. Carried fingerprints are large, and a worker omits shards from whole entries. */
-    private static boolean needsOwnEntry(StoredBatch batch) {
-        return batch.hasOperation()
-                || batch.hasAnnouncement()
-                || batch.hasCarriedFingerprints()
-                || batch.getRetraining().getOmittedShardsCount() > 0;
+    /** An entry is applied atomically, and an operation takes a step of its own. */
+    private static boolean hasOperation(StoredBatch batch) {
+        return batch.hasOperation() || batch.hasAnnouncement();
     }
 
     private void commitEntry(long offset, ByteString entry, List<StoredBatch> batches) {
@@ -385,12 +324,7 @@ public final class PartitionLeader {
         }
         checkpointer.startCheckpointIfDue();
         deletionCompleter.startIfPending();
-        writer.truncate(
-                Longs.min(state.backlog().getTrainedOffset(), checkpointer.getCheckpointOffset(), retainedOffset));
-        if (nextCommit != null) {
-            nextCommit.complete(offset);
-            nextCommit = null;
-        }
+        writer.truncate(Math.min(state.backlog().getTrainedOffset(), checkpointer.getCheckpointOffset()));
         onCommit.run();
     }
 }

@@ -3,9 +3,7 @@ package dev.tuvalu.ingest.partition;
 import static java.util.Objects.requireNonNull;
 
 import dev.tuvalu.api.Fingerprint;
-import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.ingest.BatchEncoder;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
@@ -20,7 +18,6 @@ final class UncommittedBatches {
 
     private final Map<Fingerprint, Batch> batches = new LinkedHashMap<>();
     private CompletableFuture<?> latestSourceUpdate = CompletableFuture.completedFuture(null);
-    private CompletableFuture<?> latestPromotionMarker = latestSourceUpdate;
     private long sizeBytes;
     private long sourceSizeBytes;
 
@@ -30,11 +27,6 @@ final class UncommittedBatches {
         batches.put(BatchEncoder.getFingerprint(batch), new Batch(response, nowNanos));
         if (batch.hasSourceUpdate()) {
             latestSourceUpdate = response;
-            if (batch.getSourceUpdate().getSourcesList().stream()
-                    .map(Source::getName)
-                    .anyMatch(SourceNames::isPromotionMarker)) {
-                latestPromotionMarker = response;
-            }
         }
         sizeBytes += batch.getSerializedSize();
         sourceSizeBytes += batch.getSource().getSerializedSize();
@@ -59,12 +51,6 @@ final class UncommittedBatches {
         Batch batch = batches.get(source);
         CompletableFuture<?> change = batch != null ? batch.response() : latestSourceUpdate;
         return change.isDone() ? null : change;
-    }
-
-    /** Returns the commit of an update that adds the marker of a promotion, if one is pending. */
-    @Nullable
-    CompletableFuture<?> findPromotionMarker() {
-        return latestPromotionMarker.isDone() ? null : latestPromotionMarker;
     }
 
     int getCount() {

@@ -2,7 +2,6 @@ package dev.tuvalu.ingest.source;
 
 import com.google.common.primitives.Longs;
 import dev.tuvalu.core.data.EventBatch;
-import dev.tuvalu.core.data.NumberKnots;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.SourceFence;
@@ -13,7 +12,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -47,16 +45,16 @@ public final class SourceFences {
         }
     }
 
-    private final Supplier<Schema> currentSchema;
+    private final Schema schema;
     private final int maxIdCount;
     private final Deque<IdFence> idFences = new ArrayDeque<>();
     private int idCount;
     private CompletableFuture<Long> generalEndOffset;
 
-    public SourceFences(long takeoverOffset, Supplier<Schema> currentSchema) {
-        this.currentSchema = currentSchema;
+    public SourceFences(long takeoverOffset, Schema schema) {
+        this.schema = schema;
         generalEndOffset = CompletableFuture.completedFuture(takeoverOffset);
-        maxIdCount = MAX_RETAINED_IDS / currentSchema.get().partitionCount();
+        maxIdCount = MAX_RETAINED_IDS / schema.partitionCount();
     }
 
     /** A deletion of more IDs is a general fence. */
@@ -95,30 +93,20 @@ public final class SourceFences {
         if (!hasObserved(request, generalEndOffset)) {
             return true;
         }
-        // A follower has the order of events and deletions from another cluster.
-        if (request.getFromFollower()
-                || idFences.isEmpty()
-                || hasObserved(request, idFences.getLast().endOffset())) {
+        if (idFences.isEmpty() || hasObserved(request, idFences.getLast().endOffset())) {
             return false;
         }
         List<IdFence> unobserved = idFences.reversed().stream()
                 .takeWhile(fence -> !hasObserved(request, fence.endOffset()))
                 .toList();
-        Schema schema = currentSchema.get();
-        if (!schema.canRead(request.getBatch())) {
-            return true;
-        }
         var events = new EventBatch(schema);
         events.addAll(request.getBatch());
         return IntStream.range(0, schema.getFeatureCount())
-                .anyMatch(feature -> isColumnFenced(schema, events, feature, unobserved));
+                .anyMatch(feature -> isColumnFenced(events, feature, unobserved));
     }
 
-    private static boolean isColumnFenced(Schema schema, EventBatch events, int feature, List<IdFence> fences) {
-        long[] values = Arrays.copyOf(events.getColumn(feature), events.getIdStart(feature, events.getSize()));
-        long[] ids = schema.getFeature(feature).isNumeric()
-                ? Arrays.stream(values).flatMap(NumberKnots::listRowIds).toArray()
-                : values;
+    private boolean isColumnFenced(EventBatch events, int feature, List<IdFence> fences) {
+        long[] ids = Arrays.copyOf(events.getColumn(feature), events.getIdStart(feature, events.getSize()));
         Arrays.sort(ids);
         int table = schema.getFeature(feature).table();
         return fences.stream().anyMatch(fence -> fence.appliesToTable(table) && haveCommonId(ids, fence.sortedIds()));

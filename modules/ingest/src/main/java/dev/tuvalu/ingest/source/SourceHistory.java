@@ -94,8 +94,7 @@ public final class SourceHistory {
         changes.reversed().stream()
                 .takeWhile(change -> change.offset() >= offset)
                 .forEachOrdered(change -> earlier.put(change.source(), change.previous()));
-        earlier.values()
-                .removeIf(source -> source.getName().isEmpty() || SourceNames.isPromotionMarker(source.getName()));
+        earlier.values().removeIf(source -> source.getName().isEmpty());
         return SourceList.newBuilder().addAllSources(earlier.values()).build();
     }
 

@@ -27,9 +27,6 @@ public final class SourceOffsets {
     /** Keeps the checkpoint's header, which is one chunk, near 300 KB with the names of Kafka's sources. */
     public static final int MAX_SOURCE_COUNT = 4096;
 
-    private static final Fingerprint PROMOTED = Fingerprint.computeForSource(SourceNames.PROMOTED_MARKER);
-    private static final Fingerprint PROMOTING = Fingerprint.computeForSource(SourceNames.PROMOTING_MARKER);
-
     private final Map<Fingerprint, Source> sources = new LinkedHashMap<>();
     private final Set<Fingerprint> uncommittedSources = new HashSet<>();
     private long sizeBytes;
@@ -55,12 +52,6 @@ public final class SourceOffsets {
     /** Returns 0 for an unknown source. */
     public long getOffset(Fingerprint source) {
         return getSource(source).getOffset();
-    }
-
-    /** Returns the message with which a promotion refuses events and deletions, or null. */
-    public @Nullable String findRefusal(boolean isFromFollower) {
-        Source marker = sources.getOrDefault(PROMOTED, isFromFollower ? null : sources.get(PROMOTING));
-        return marker == null ? null : marker.getState().toStringUtf8();
     }
 
     /** Returns the serialized size of all sources. */
@@ -147,7 +138,7 @@ public final class SourceOffsets {
                 SourceUpdate update = batch.getSourceUpdate();
                 update.getSourcesList().forEach(this::updateSource);
                 update.getRemovedNamesList().forEach(name -> removeSource(SourceNames.getFingerprint(name)));
-                isExhaustive &= update.getRemovedNamesList().stream().allMatch(SourceNames::isPromotionMarker);
+                isExhaustive &= update.getRemovedNamesCount() == 0;
             }
         }
     }

@@ -30,7 +30,7 @@ public final class SourceRequests {
                 .build();
     }
 
-    /** Returns the partition's control records. The partition of a placeholder is unknown, so every partition stores it. Each also stores every marker of lost offsets or of a promotion, and applies every removal. */
+    /** Returns the partition's control records. The partition of a placeholder is unknown, so every partition stores it. Each also stores every marker of lost offsets, and applies every removal. */
     public static List<AppendBatchRequest> encodeUpdate(
             UpdateSourcesRequest request, int partition, int partitionCount) {
         var update = UpdateSourcesRequest.newBuilder()
@@ -66,7 +66,6 @@ public final class SourceRequests {
         return sources.stream()
                 .filter(source -> SourceNames.isPlaceholder(source.getName())
                         || SourceNames.isLostOffsetsMarker(source.getName())
-                        || SourceNames.isPromotionMarker(source.getName())
                         || RoutingHash.computeForSource(source.getName()).selectPartition(partitionCount) == partition)
                 .toList();
     }

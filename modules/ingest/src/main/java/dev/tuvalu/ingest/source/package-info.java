@@ -1,2 +1,2 @@
-/** The offsets and fences of sources. A partition's sources are confined to its data loop. */
+/** The offsets, holds and fences of sources. A partition's sources are confined to its data loop. */
 package dev.tuvalu.ingest.source;

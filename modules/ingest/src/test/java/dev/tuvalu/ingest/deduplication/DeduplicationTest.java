@@ -49,10 +49,7 @@ final class DeduplicationTest {
 
     private void startCluster(String overrides) {
         cluster = new IngestCluster(
-                1,
-                2,
-                "cluster.partitions = 1, ingest.checkpoint_interval = 1s, log { ledger_max_age = 1s, retention = 0s }\n"
-                        + overrides);
+                1, 2, "cluster.partitions = 1, ingest.checkpoint_interval = 1s, log.ledger_max_age = 1s\n" + overrides);
         first = cluster.nodes.get(0);
         second = cluster.nodes.get(1);
         consumer = EventConsumer.startTraining(cluster);

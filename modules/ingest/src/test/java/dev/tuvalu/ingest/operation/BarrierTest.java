@@ -26,7 +26,7 @@ final class BarrierTest {
         Token batch = cluster.sendBatch(cluster.nodes.get(0), createBatch(0));
 
         assertThat(cluster.awaitToken(cluster.nodes.get(1).ingest.createBarrier()))
-                .isEqualTo(batch.withDenseRequired());
+                .isEqualTo(batch);
     }
 
     @Test

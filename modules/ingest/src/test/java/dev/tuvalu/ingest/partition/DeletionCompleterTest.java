@@ -32,7 +32,7 @@ final class DeletionCompleterTest {
     private final IngestCluster cluster = new IngestCluster(
             1,
             3,
-            "cluster.partitions = 2, ingest { checkpoint_interval = 1s, retry_horizon = 40s }, log { ledger_max_age = 1s, retention = 0s }");
+            "cluster.partitions = 2, ingest { checkpoint_interval = 1s, retry_horizon = 40s }, log.ledger_max_age = 1s");
     private final RowOperation deletion =
             RowOperations.createDeletion(cluster.client.getContext().schema(), REQUEST);
     private final int partition = (int) Long.remainderUnsigned(

@@ -22,7 +22,7 @@ final class SourceFencesTest {
             ConfigFactory.parseString("cluster.partitions = 256").withFallback(ConfigFactory.load()));
 
     /** It retains 32,768 IDs. */
-    private final SourceFences fences = new SourceFences(0, () -> SCHEMA);
+    private final SourceFences fences = new SourceFences(0, SCHEMA);
 
     @ParameterizedTest
     @CsvSource({"8, 4096", "4096, 1"})

@@ -394,7 +394,7 @@ final class SourceOffsetsTest {
         cluster = new IngestCluster(
                 seed,
                 2,
-                "cluster.partitions = 1, ingest { checkpoint_interval = 1s, retry_horizon = 3s }, log { ledger_max_age = 1s, retention = 0s }");
+                "cluster.partitions = 1, ingest { checkpoint_interval = 1s, retry_horizon = 3s }, log.ledger_max_age = 1s");
         consumer = EventConsumer.startTraining(cluster);
     }
 

@@ -28,7 +28,7 @@ public final class CounterReader {
 
     /** Returns the counters once they reflect every event that was acknowledged before this call. */
     public long[] readCounters(Duration timeout) {
-        long[] minimumVersions = new Visibility(connection).waitForAcknowledgedEvents(timeout);
+        long[] minimumVersions = new Visibility(connection).waitForTrainedEvents(timeout);
         return retryUntilSuccess(timeout, () -> {
             long[] counters = new long[sample.getCounterCount()];
             ShardCopies copies = ShardCopies.fetchCopies(connection);

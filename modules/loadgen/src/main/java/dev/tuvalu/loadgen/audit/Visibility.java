@@ -16,6 +16,7 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.loadgen.connection.ClusterConnection;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -52,6 +53,16 @@ public final class Visibility {
         return waitForToken(retryUntilSuccess(timeout, () -> waitForResult(connection.createBarrier())), timeout);
     }
 
+    /** The same, and also waits for a periodic dense network, which no token does. */
+    long[] waitForTrainedEvents(Duration timeout) {
+        long startNanos = System.nanoTime();
+        String barrier = retryUntilSuccess(timeout, () -> waitForResult(connection.createBarrier()));
+        return retryUntilSuccess(
+                timeout,
+                () -> waitForResult(
+                        checkToken(barrier, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))));
+    }
+
     /** Like {@link #waitForAcknowledgedEvents}, for the events of {@code token}. */
     public long[] waitForToken(String token, Duration timeout) {
         return retryUntilSuccess(timeout, () -> waitForResult(checkToken(token)));
@@ -59,19 +70,21 @@ public final class Visibility {
 
     /** Makes one attempt of {@link #waitForToken}, with concurrent calls to all replicas. */
     public CompletableFuture<long[]> checkToken(String token) {
+        return checkToken(token, Long.MAX_VALUE);
+    }
+
+    private CompletableFuture<long[]> checkToken(String token, long maxAgeMillis) {
         return connection.listReadyNodes("replica").stream()
-                .map(replica -> readVersions(replica, token))
+                .map(replica -> readVersions(replica, token, maxAgeMillis))
                 .reduce((first, second) -> first.thenCombine(second, (versions, _) -> versions))
                 .orElseGet(() -> CompletableFuture.failedFuture(
                         new TuvaluException(ErrorCode.UNAVAILABLE, "No replica is ready")));
     }
 
-    private CompletableFuture<long[]> readVersions(Topology.Node replica, String token) {
+    private CompletableFuture<long[]> readVersions(Topology.Node replica, String token, long maxAgeMillis) {
         // Only scoring reads the dense shard.
-        ScoreRequest.Builder request = ScoreRequest.newBuilder()
-                .setMinToken(token)
-                .setRequireDense(true)
-                .setMaxWaitMs((int) MAX_WAIT.toMillis());
+        ScoreRequest.Builder request =
+                ScoreRequest.newBuilder().setMinToken(token).setMaxWaitMs((int) MAX_WAIT.toMillis());
         for (Topology.Feature feature : topology.getFeaturesList()) {
             Column.Builder column = Column.newBuilder().setFeature(feature.getName());
             request.addColumns(feature.getNumeric() ? column.addNumbers(0) : column.addIds(0));
@@ -80,12 +93,12 @@ public final class Visibility {
                 .getRows(replica, createEveryShardRequest(token, MAX_WAIT).build())
                 .thenCombine(
                         connection.scoreCandidates(replica, request.build()),
-                        (rows, scores) -> extractVersions(replica, rows, scores));
+                        (rows, scores) -> extractVersions(replica, rows, scores, maxAgeMillis));
     }
 
-    private long[] extractVersions(Topology.Node replica, RowsResponse rows, ScoreResponse scores) {
+    private long[] extractVersions(Topology.Node replica, RowsResponse rows, ScoreResponse scores, long maxAgeMillis) {
         checkAvailable(
-                rows.getTokenReflected() && scores.getTokenReflected(),
+                rows.getTokenReflected() && scores.getTokenReflected() && scores.getAgeMs() < maxAgeMillis,
                 "The acknowledged events are not visible on %s",
                 replica.getName());
 

@@ -123,14 +123,13 @@ public final class OverloadBenchmark {
             normalSeconds++;
         }
         System.out.printf(
-                "capacity %.0f/s (%.0f us of CPU), goodput %.0f/s = %.0f%% (%.0f us, %.1f attempts, admitted p99 %.0f ms), drained after %d s, p99 normal (%.0f ms) %d s later",
+                "capacity %.0f/s (%.0f us of CPU), goodput %.0f/s = %.0f%% (%.0f us, %.1f attempts), drained after %d s, p99 normal (%.0f ms) %d s later",
                 capacity.goodput(),
                 capacity.cpuMicros(),
                 overload.goodput(),
                 100 * overload.goodput() / capacity.goodput(),
                 overload.cpuMicros(),
                 overload.attemptsPerSuccess(),
-                overload.p99Millis(),
                 drainSeconds,
                 normalMillis,
                 normalSeconds);
@@ -150,7 +149,7 @@ public final class OverloadBenchmark {
                     : (long) (callsPerSecond * elapsedNanos / 1e9);
             for (; offeredCount < dueCount && pendingCount.get() < maxPendingCount; offeredCount++) {
                 pendingCount.incrementAndGet();
-                startAttempt(runId + callCount++);
+                startAttempt(runId + callCount++, System.nanoTime());
             }
             offeredCount = dueCount;
             LockSupport.parkNanos(200_000);
@@ -164,8 +163,7 @@ public final class OverloadBenchmark {
                 successCount == 0 ? Double.POSITIVE_INFINITY : histogram.getValueAtPercentile(99) / 1e6);
     }
 
-    private void startAttempt(String batchId) {
-        long startNanos = System.nanoTime();
+    private void startAttempt(String batchId, long startNanos) {
         attemptCount.increment();
         var _ = attempt.apply(batchId).thenAccept(succeeded -> {
             if (succeeded) {
@@ -175,7 +173,7 @@ public final class OverloadBenchmark {
                 pendingCount.decrementAndGet();
             } else {
                 // Another thread, because an attempt on a broken connection fails within the call.
-                ForkJoinPool.commonPool().execute(() -> startAttempt(batchId));
+                ForkJoinPool.commonPool().execute(() -> startAttempt(batchId, startNanos));
             }
         });
     }

@@ -1,72 +1,15 @@
 package dev.tuvalu.model.dense;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.tuvalu.api.Limits;
-import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.model.ModelShape;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.function.IntUnaryOperator;
 
 /** The framing that the dense formats share: an int32 format version, then a little-endian body of known size. */
 final class BinaryFormat {
     static final int FORMAT_VERSION = 5;
 
-    static final int SHAPE_BYTES = 5 * Integer.BYTES;
-
     private BinaryFormat() {}
-
-    /** Writes the int32 feature count, dimension, hidden unit count, objective count and request-side feature count. */
-    static ByteBuffer putShape(ByteBuffer message, ModelShape shape) {
-        return message.putInt(shape.featureCount())
-                .putInt(shape.dimension())
-                .putInt(shape.hiddenUnitCount())
-                .putInt(shape.objectiveCount())
-                .putInt(shape.requestFeatureCount());
-    }
-
-    /**
-     * Returns the shape that follows a message's version. It may be that of an earlier or a later schema than {@code expected}.
-     *
-     * @param fieldCount the number of leading fields of {@link #putShape} that the version has
-     * @param countRequestFeatures gives the last field, from the first, if the version lacks it
-     */
-    static ModelShape readShape(
-            String name,
-            ByteString encoded,
-            int fieldCount,
-            IntUnaryOperator countRequestFeatures,
-            ModelShape expected) {
-        checkArgument(
-                encoded.size() >= (1 + fieldCount) * Integer.BYTES,
-                "%s has %s bytes; expected a whole header",
-                name,
-                encoded.size());
-        ByteBuffer header =
-                encoded.substring(Integer.BYTES).asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-        int featureCount = header.getInt();
-        var shape = new ModelShape(
-                featureCount,
-                header.getInt(),
-                header.getInt(),
-                fieldCount > 3 ? header.getInt() : 1,
-                fieldCount > 4 ? header.getInt() : countRequestFeatures.applyAsInt(featureCount));
-        checkArgument(
-                shape.requestFeatureCount() >= 0
-                        && featureCount > shape.requestFeatureCount()
-                        && featureCount <= Schema.MAX_FEATURE_COUNT
-                        && shape.objectiveCount() > 0
-                        && shape.objectiveCount() <= Limits.MAX_OBJECTIVES
-                        && (expected.contains(shape) || shape.contains(expected)),
-                "%s has %s; expected %s",
-                name,
-                shape,
-                expected);
-        return shape;
-    }
 
     static ByteBuffer startMessage(int bodyBytes) {
         return ByteBuffer.allocate(Integer.BYTES + bodyBytes)
@@ -98,6 +41,6 @@ final class BinaryFormat {
                             + " model.dimension and model.hidden_units")
                     .formatted(name, encoded.size(), Integer.BYTES + bodyBytes));
         }
-        return encoded.substring(Integer.BYTES).asReadOnlyByteBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+        return encoded.substring(Integer.BYTES).asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     }
 }

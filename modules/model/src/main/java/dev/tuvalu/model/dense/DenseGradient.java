@@ -1,13 +1,10 @@
 package dev.tuvalu.model.dense;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.ModelShape;
 import dev.tuvalu.model.math.Bfloat16;
-import dev.tuvalu.model.math.VectorMath;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -16,7 +13,7 @@ import java.util.Arrays;
  * {@link ModelShape} has a total curvature, and a <i>limiting</i> curvature, which determines the length of its step: an
  * estimate of the curvature in the direction in which it moves.
  *
- * <p>Format, little-endian: int32 version (5), the shape of {@link BinaryFormat#putShape}, {@link LabelWeights}, int64 event count, a bfloat16 gradient per
+ * <p>Format, little-endian: int32 version (5), {@link LabelWeights}, int64 event count, a bfloat16 gradient per
  * parameter, then float32 values: each group's total curvature, each group's limiting curvature, each objective's global bias times its
  * curvature, the number of narrow events, and the sum of the events' weights. Zero events are encoded as zero bytes.
  */
@@ -62,7 +59,7 @@ public final class DenseGradient {
         Bfloat16.encodeValues(values, 0, encodedValues, 0, values.length);
         return BinaryFormat.finishMessage(
                 labelWeights
-                        .encodeTo(BinaryFormat.putShape(BinaryFormat.startMessage(getBodyBytes()), shape))
+                        .encodeTo(BinaryFormat.startMessage(getBodyBytes()))
                         .putLong(eventCount)
                         .put(encodedValues),
                 statistics);
@@ -73,16 +70,7 @@ public final class DenseGradient {
             return;
         }
         BinaryFormat.readVersion(NAME, encoded);
-        ModelShape encodedShape = BinaryFormat.readShape(NAME, encoded, 5, _ -> 0, shape);
-        if (!encodedShape.equals(shape)) {
-            checkArgument(shape.contains(encodedShape), "%s has %s; expected at most %s", NAME, encodedShape, shape);
-            var earlier = new DenseGradient(encodedShape);
-            earlier.addEncoded(encoded);
-            addEarlierGradient(earlier);
-            return;
-        }
-        ByteBuffer body =
-                BinaryFormat.openMessage(NAME, encoded, getBodyBytes()).position(BinaryFormat.SHAPE_BYTES);
+        ByteBuffer body = BinaryFormat.openMessage(NAME, encoded, getBodyBytes());
         labelWeights.addEncoded(body, BinaryFormat.FORMAT_VERSION);
         eventCount += body.getLong();
         var encodedValues = new byte[values.length * Short.BYTES];
@@ -91,27 +79,6 @@ public final class DenseGradient {
         for (int index = 0; index < statistics.length; index++) {
             statistics[index] += body.getFloat();
         }
-    }
-
-    /** Adds a gradient that was computed before features or objectives were appended. */
-    private void addEarlierGradient(DenseGradient earlier) {
-        var mapping = ShapeMapping.createForAppends(earlier.shape, shape);
-        var mapped = new DenseGradient(shape);
-        mapping.copyParameters(earlier.values, mapped.values);
-        mapping.copyGroups(earlier.statistics, 0, mapped.statistics, 0);
-        mapping.copyGroups(earlier.statistics, earlier.groupCount, mapped.statistics, groupCount);
-        System.arraycopy(
-                earlier.statistics,
-                2 * earlier.groupCount,
-                mapped.statistics,
-                2 * groupCount,
-                earlier.shape.objectiveCount());
-        System.arraycopy(
-                earlier.statistics, earlier.statistics.length - 2, mapped.statistics, statistics.length - 2, 2);
-        VectorMath.addScaled(1, mapped.values, 0, values, 0, values.length);
-        VectorMath.addScaled(1, mapped.statistics, 0, statistics, 0, statistics.length);
-        labelWeights.addSumsOf(earlier.labelWeights);
-        eventCount += earlier.eventCount;
     }
 
     public void addEvents(int count, float weightSum) {
@@ -174,8 +141,7 @@ public final class DenseGradient {
     }
 
     private int getBodyBytes() {
-        return BinaryFormat.SHAPE_BYTES
-                + LabelWeights.getEncodedBytes(shape.objectiveCount())
+        return LabelWeights.getEncodedBytes(shape.objectiveCount())
                 + Long.BYTES
                 + values.length * Short.BYTES
                 + statistics.length * Float.BYTES;

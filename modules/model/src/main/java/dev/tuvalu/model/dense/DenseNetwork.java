@@ -1,7 +1,5 @@
 package dev.tuvalu.model.dense;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.Schema;
@@ -12,22 +10,20 @@ import dev.tuvalu.model.row.EmbeddingSeeds;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable, finite parameters that all events share: one ReLU layer over all embeddings, and each objective's output
  * weights, global bias and scales. It also takes the {@link LabelWeights} of past events and the {@link EmbeddingSeeds}
  * to the workers; scores do not depend on them.
  *
- * <p>Format, little-endian: int32 version (5), the shape of {@link BinaryFormat#putShape}, the int64 mask of the
- * disabled features, the label weights, a uint8 seed per feature, then the float32 parameters in the order of {@link
- * ModelShape}. Version 4 lacks the count of request-side features, the mask, and the sums of fractional and late labels. Version 3 also lacks the seeds, and has the initial ones. Version 2 also lacks the label weights. Version 1 has
+ * <p>Format, little-endian: int32 version (5), int32 feature count, int32 dimension, int32 hidden unit count, int32
+ * objective count, the label weights, a uint8 seed per feature, then the float32 parameters in the order of {@link
+ * ModelShape}. Version 4 lacks the sums of fractional and late labels. Version 3 also lacks the seeds, and has the initial ones. Version 2 also lacks the label weights. Version 1 has
  * one objective, and also lacks that count and the scales; with full scales it gives the same scores as before.
  */
 public final class DenseNetwork {
     private static final String NAME = "The dense network";
-
+    private static final int HEADER_BYTES = 4 * Integer.BYTES;
     private static final long INITIAL_SEED = 1;
     private static final float INITIAL_OUTPUT_WEIGHT = 0.05f;
 
@@ -39,22 +35,8 @@ public final class DenseNetwork {
     private final Matrix hiddenBiases;
     private final Matrix[] outputWeights;
     private final Matrix[] dimensionScales;
-    private final long disabledFeatures;
-
-    /** The latest result of {@link #resizeTo}. */
-    private volatile @Nullable DenseNetwork resized;
 
     public DenseNetwork(ModelShape shape, float[] parameters, LabelWeights labelWeights, ByteString embeddingSeeds) {
-        this(shape, parameters, labelWeights, embeddingSeeds, 0);
-    }
-
-    DenseNetwork(
-            ModelShape shape,
-            float[] parameters,
-            LabelWeights labelWeights,
-            ByteString embeddingSeeds,
-            long disabledFeatures) {
-        this.disabledFeatures = disabledFeatures;
         this.embeddingSeeds = embeddingSeeds;
         this.shape = shape;
         this.labelWeights = labelWeights;
@@ -103,53 +85,28 @@ public final class DenseNetwork {
                 shape,
                 parameters,
                 new LabelWeights(shape.objectiveCount()),
-                EmbeddingSeeds.createInitial(shape.featureCount()),
-                schema.disabledFeatures());
+                EmbeddingSeeds.createInitial(shape.featureCount()));
     }
 
     /** Throws IllegalArgumentException when {@code encoded} is corrupt or has a newer version or another shape. */
     public static DenseNetwork decode(Schema schema, ModelSettings settings, ByteString encoded) {
-        DenseNetwork network = decodeAnySize(schema, settings, encoded);
         var shape = new ModelShape(schema, settings);
-        checkArgument(network.shape.equals(shape), "%s has %s; expected %s", NAME, network.shape, shape);
-        return network;
-    }
-
-    /** Like {@link #decode}, but also accepts the network of an earlier or a later schema of the same cluster, and keeps its shape. */
-    public static DenseNetwork decodeAnySize(Schema schema, ModelSettings settings, ByteString encoded) {
         int version = BinaryFormat.readVersion(NAME, encoded);
         boolean hasScales = version > 1;
-        boolean hasMask = version > 4;
-        int shapeFieldCount = hasMask ? 5 : hasScales ? 4 : 3;
-        IntFunction<Schema> limitFeatures = count ->
-                schema.withFeatures(schema.features().subList(0, Math.clamp(count, 0, schema.getFeatureCount())));
-        ModelShape shape = BinaryFormat.readShape(
-                NAME,
-                encoded,
-                shapeFieldCount,
-                count -> new ModelShape(limitFeatures.apply(count), settings).requestFeatureCount(),
-                new ModelShape(schema, settings));
         int labelWeightBytes = version > 2 ? LabelWeights.getEncodedBytes(shape.objectiveCount(), version) : 0;
         int seedBytes = version > 3 ? shape.featureCount() : 0;
         var parameters = new float[shape.getParameterCount()];
         if (!hasScales) {
-            setInitialScales(
-                    shape,
-                    ScalePriors.listFullScalePriors(limitFeatures.apply(shape.featureCount()), settings),
-                    parameters);
+            setInitialScales(shape, ScalePriors.listFullScalePriors(schema, settings), parameters);
         }
         int storedCount = hasScales ? parameters.length : shape.getBiasScaleOffset(0);
-        int shapeBytes = shapeFieldCount * Integer.BYTES;
+        int headerBytes = hasScales ? HEADER_BYTES : HEADER_BYTES - Integer.BYTES;
         ByteBuffer body = BinaryFormat.openMessage(
-                        NAME,
-                        encoded,
-                        shapeBytes
-                                + (hasMask ? Long.BYTES : 0)
-                                + labelWeightBytes
-                                + seedBytes
-                                + storedCount * Float.BYTES)
-                .position(shapeBytes);
-        long disabledFeatures = hasMask ? body.getLong() : 0;
+                NAME, encoded, headerBytes + labelWeightBytes + seedBytes + storedCount * Float.BYTES);
+        var storedShape = new ModelShape(body.getInt(), body.getInt(), body.getInt(), hasScales ? body.getInt() : 1);
+        if (!storedShape.equals(shape)) {
+            throw new IllegalArgumentException("%s has %s; expected %s".formatted(NAME, storedShape, shape));
+        }
         var labelWeights = new LabelWeights(shape.objectiveCount());
         if (labelWeightBytes > 0) {
             labelWeights.addEncoded(body, version);
@@ -164,73 +121,11 @@ public final class DenseNetwork {
                         .formatted(index, parameters[index]));
             }
         }
-        return new DenseNetwork(shape, parameters, labelWeights, seeds, disabledFeatures);
-    }
-
-    /**
-     * Returns this network in the shape of another schema of the same cluster. Further parameters are 0, so a request that both
-     * schemas accept gets the same scores under either. Thread-safe.
-     */
-    public DenseNetwork resizeTo(ModelShape target) {
-        if (target.equals(shape)) {
-            return this;
-        }
-        DenseNetwork result = resized;
-        if (result == null || !result.shape.equals(target)) {
-            result = copyInto(
-                    target,
-                    ShapeMapping.createForAppends(shape, target),
-                    new float[target.getParameterCount()],
-                    EmbeddingSeeds.resizeSeeds(embeddingSeeds, target.featureCount()),
-                    disabledFeatures);
-            resized = result;
-        }
-        return result;
-    }
-
-    /** Returns a network of {@code targetParameters}, in which it overwrites those that this one has too. */
-    DenseNetwork copyInto(
-            ModelShape target, ShapeMapping mapping, float[] targetParameters, ByteString seeds, long disabled) {
-        if (target.hasDimensionScales()) {
-            // These are implicit in a network of one objective.
-            Arrays.fill(targetParameters, target.getDimensionScaleOffset(0), target.getBiasScaleOffset(1), 1);
-        }
-        mapping.copyParameters(parameters, targetParameters);
-        var copy = new DenseNetwork(
-                target,
-                targetParameters,
-                new LabelWeights(target.objectiveCount()).addSumsOf(labelWeights),
-                seeds,
-                disabled);
-        if (!target.hasDimensionScales()) {
-            // The first objective needs its trained scales, although a single one has no parameters for them.
-            dimensionScales[0].copyTo(copy.dimensionScales[0], 1, target.getPaddedDimension());
-        }
-        return copy;
-    }
-
-    DenseNetwork withParameters(float[] newParameters, LabelWeights newLabelWeights) {
-        return new DenseNetwork(shape, newParameters, newLabelWeights, embeddingSeeds, disabledFeatures);
-    }
-
-    /** Returns whether this network of the same cluster has exactly the features and objectives of {@code schema}, and disables the same. */
-    public boolean hasSchema(Schema schema) {
-        return shape.featureCount() == schema.getFeatureCount()
-                && shape.objectiveCount() == schema.getObjectiveCount()
-                && disabledFeatures == schema.disabledFeatures();
-    }
-
-    public ModelShape getShape() {
-        return shape;
-    }
-
-    /** Returns the features that scoring omits. They are part of the network, so that equal versions give equal scores. */
-    public long getDisabledFeatures() {
-        return disabledFeatures;
+        return new DenseNetwork(shape, parameters, labelWeights, seeds);
     }
 
     private static void setInitialScales(ModelShape shape, ScalePriors.Prior[] priors, float[] parameters) {
-        for (int index = 0; index < shape.objectiveCount() * shape.getScaleCount(); index++) {
+        for (int index = 0; index < priors.length; index++) {
             parameters[shape.getBiasScaleOffset(0) + index] = priors[index].initialValue();
         }
     }
@@ -238,16 +133,18 @@ public final class DenseNetwork {
     DenseNetwork withGlobalBiases(float[] biases) {
         float[] changed = parameters.clone();
         System.arraycopy(biases, 0, changed, shape.getGlobalBiasOffset(0), biases.length);
-        return withParameters(changed, labelWeights);
+        return new DenseNetwork(shape, changed, labelWeights, embeddingSeeds);
     }
 
     public ByteString encode() {
-        ByteBuffer message = BinaryFormat.startMessage(BinaryFormat.SHAPE_BYTES
-                + Long.BYTES
-                + LabelWeights.getEncodedBytes(shape.objectiveCount())
-                + embeddingSeeds.size()
-                + parameters.length * Float.BYTES);
-        BinaryFormat.putShape(message, shape).putLong(disabledFeatures);
+        ByteBuffer message = BinaryFormat.startMessage(HEADER_BYTES
+                        + LabelWeights.getEncodedBytes(shape.objectiveCount())
+                        + embeddingSeeds.size()
+                        + parameters.length * Float.BYTES)
+                .putInt(shape.featureCount())
+                .putInt(shape.dimension())
+                .putInt(shape.hiddenUnitCount())
+                .putInt(shape.objectiveCount());
         embeddingSeeds.copyTo(labelWeights.encodeTo(message));
         return BinaryFormat.finishMessage(message, parameters);
     }

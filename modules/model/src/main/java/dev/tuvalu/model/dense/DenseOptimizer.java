@@ -74,9 +74,9 @@ public final class DenseOptimizer {
         float[] evidence = decodeState(shape, state);
         float[] parameters = network.getParameters().clone();
         LabelWeights labelWeights = network.getLabelWeights();
-
-        updateInPlace(network.withParameters(parameters, labelWeights), evidence, gradient);
-        var next = network.withParameters(parameters, labelWeights.mergeWith(gradient.getLabelWeights()));
+        ByteString seeds = network.getEmbeddingSeeds();
+        updateInPlace(new DenseNetwork(shape, parameters, labelWeights, seeds), evidence, gradient);
+        var next = new DenseNetwork(shape, parameters, labelWeights.mergeWith(gradient.getLabelWeights()), seeds);
         return new Result(next, encodeState(evidence), eventCount);
     }
 

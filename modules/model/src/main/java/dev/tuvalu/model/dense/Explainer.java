@@ -53,9 +53,8 @@ public final class Explainer {
         for (int objective = 0; objective < shape.objectiveCount(); objective++) {
             explanation.addTerms(network.getGlobalBias(objective));
             for (int position = 0; position < shape.featureCount(); position++) {
-                // An objective without a bias reads a zero whose sign depends on the adjacent row.
-                float bias = block.getBiases(position).getValue(0, objective) + 0f;
-                explanation.addTerms(network.getBiasScale(objective, position) * bias);
+                explanation.addTerms(network.getBiasScale(objective, position)
+                        * block.getBiases(position).getValue(0, objective));
             }
             addPairTerms(network, objective, explanation);
             explanation.addTerms(

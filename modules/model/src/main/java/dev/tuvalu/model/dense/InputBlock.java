@@ -18,7 +18,6 @@ public final class InputBlock {
 
     private final ModelShape shape;
     private final InputOrder order;
-    private final int biasCount;
     private final Matrix inputs;
 
     /** Views of {@code inputs}, by position. */
@@ -37,13 +36,12 @@ public final class InputBlock {
     public InputBlock(Schema schema, ModelSettings settings) {
         shape = new ModelShape(schema, settings);
         order = new InputOrder(schema);
-        biasCount = schema.biasCount();
         inputs = Matrix.allocateBlock(2 * shape.getInputCount());
         embeddings = new Matrix[shape.featureCount()];
         Arrays.setAll(embeddings, position -> inputs.skipColumns(position * shape.getPaddedDimension()));
         biases = new Matrix[shape.featureCount()];
         Arrays.setAll(biases, position -> embeddings[position].skipColumns(shape.getInputCount()));
-        conversion = new RowConversion(shape.dimension(), biasCount, shape.getInputCount());
+        conversion = new RowConversion(shape.dimension(), shape.objectiveCount(), shape.getInputCount());
     }
 
     /** Sets one feature of the block from the {@code count} events of {@code rowIndexes} that start at {@code first}. */
@@ -82,7 +80,12 @@ public final class InputBlock {
             inputs.values()[embeddings[position].getOffset(event, column)] = weights[offset + column];
         }
         Matrix target = biases[position];
-        System.arraycopy(weights, offset + shape.dimension(), target.values(), target.getOffset(event, 0), biasCount);
+        System.arraycopy(
+                weights,
+                offset + shape.dimension(),
+                target.values(),
+                target.getOffset(event, 0),
+                shape.objectiveCount());
     }
 
     /** Replaces an event's embedding with the given {@code share}, which was all zeros, by {@code weights}. */

@@ -108,15 +108,6 @@ public final class LabelWeights {
         return merged;
     }
 
-    /** Adds the sums of the objectives that {@code other} has too, and returns this object. */
-    LabelWeights addSumsOf(LabelWeights other) {
-        for (int index = 0; index < Math.min(weightSums.length, other.weightSums.length); index++) {
-            addSums(index, other.eventCounts[index], other.weightSums[index], other.fractionSums[index]);
-        }
-        lateLabels.addSumsOf(other.lateLabels);
-        return this;
-    }
-
     /** Returns a positive mean. A label without events has the mean of the other label, or else 1. */
     double getMeanWeight(int objective, int label) {
         int index = 2 * objective + (weightSums[2 * objective + label] > 0 ? label : 1 - label);

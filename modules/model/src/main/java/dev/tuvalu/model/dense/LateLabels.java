@@ -17,8 +17,8 @@ final class LateLabels {
     /** From this many immediate positive labels on, the scales learn from those alone. */
     private static final double SUFFICIENT_IMMEDIATE_COUNT = 1000;
 
-    /** The logit of a rate of 8%. The 0 of a rarer objective hardly moves a row. */
-    private static final float MAX_RARE_BIAS = -2.5f;
+    /** The logit of a rate of 3%. The 0 of a rarer objective hardly moves a row. */
+    private static final float MAX_RARE_BIAS = -3.5f;
 
     /** The share of late labels is estimated over this many positive labels, and at least {@link #MIN_MEMORY_STEPS}. */
     private static final double MEMORY_LABELS = 1000;
@@ -58,14 +58,6 @@ final class LateLabels {
                 double sum = earlier.sums[objective][index] + added[index];
                 sums[objective][index] =
                         (float) (index == IMMEDIATE_COUNT ? Math.min(sum, SUFFICIENT_IMMEDIATE_COUNT) : sum / divisor);
-            }
-        }
-    }
-
-    void addSumsOf(LateLabels other) {
-        for (int objective = 0; objective < Math.min(sums.length, other.sums.length); objective++) {
-            for (int index = 0; index < SUM_COUNT; index++) {
-                sums[objective][index] += other.sums[objective][index];
             }
         }
     }

@@ -44,13 +44,8 @@ final class BatchKeys {
         keyIndex.clear();
         keyIndex.reserveKeys(totalIdCount);
         rowIndexes.clear();
-        rowIndexes.omitFeatures(schema.disabledFeatures(), eventCount);
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
             int table = schema.getFeature(feature).table();
-            if (!schema.isEnabled(feature)) {
-
-                continue;
-            }
             long[] ids = events.getColumn(feature);
             if (schema.getFeature(feature).isNumeric()) {
                 rowIndexes.addNumbers(
@@ -104,8 +99,7 @@ final class BatchKeys {
     }
 
     private boolean hasUntrainedIds(int feature) {
-        return schema.isEnabled(feature)
-                && trainedIdLimits[feature] < schema.getFeature(feature).getMaxRowCount();
+        return trainedIdLimits[feature] < schema.getFeature(feature).getMaxRowCount();
     }
 
     private int getTrainedStart(EventBatch events, int feature, int event) {

@@ -24,11 +24,11 @@ public final class GradientAccumulator implements RowUpdates {
 
     public GradientAccumulator(Schema schema, ModelSettings settings) {
         dimension = schema.dimension();
-        codec = new GradientCodec();
+        codec = new GradientCodec(schema.getFeatureCount());
         sums = new RowGradients(schema);
         optimizer = new RowOptimizer(schema, settings);
         embedding = new float[dimension];
-        biasDrifts = new float[schema.biasCount()];
+        biasDrifts = new float[schema.getObjectiveCount()];
     }
 
     /**

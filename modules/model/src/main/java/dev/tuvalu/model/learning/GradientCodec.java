@@ -15,8 +15,8 @@ import java.nio.ByteOrder;
 /**
  * The row gradients that a worker pushes to one shard. No rows are encoded as zero bytes.
  *
- * <p>Format, little-endian: a uint8 encoding (1, or 2 for the weighted one), the int32 number of pairs of a {@link SwipeList},
- * the uint8 size of an event count (1 or 3 bytes) and the uint8 number of features; for each row its uint8 feature, unsigned event count, int64 ID and the
+ * <p>Format, little-endian: a uint8 encoding (1, or 2 for the weighted one), the int32 number of pairs of a {@link SwipeList} and
+ * the uint8 size of an event count (1 or 3 bytes); for each row its uint8 feature, unsigned event count, int64 ID and the
  * values that {@link RowGradients} encodes; the swipes; then the network's uint8 embedding seed of each feature.
  */
 final class GradientCodec {
@@ -26,17 +26,21 @@ final class GradientCodec {
     private static final byte WEIGHTED_ENCODING = 2;
     private static final int PAIR_COUNT_OFFSET = 1;
     private static final int COUNT_BYTES_OFFSET = 5;
-    private static final int FEATURE_COUNT_OFFSET = 6;
-    private static final int HEADER_BYTES = 7;
+    private static final int HEADER_BYTES = 6;
     private static final int KEY_BYTES = 1 + Long.BYTES;
     private static final VarHandle INT32_LE =
             MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT64_LE =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private final int featureCount;
     private final KeyBatch pushedKeys = new KeyBatch();
     private byte[] buffer = new byte[0];
     private int[] rows = new int[0];
+
+    GradientCodec(int featureCount) {
+        this.featureCount = featureCount;
+    }
 
     static ByteString encodeRows(
             KeyBatch keys,
@@ -59,7 +63,6 @@ final class GradientCodec {
         int swipeOffset = HEADER_BYTES + (toRow - fromRow) * rowBytes;
         int seedOffset = swipeOffset + swipes.getPairCount() * SwipeList.PAIR_BYTES;
         var bytes = new byte[seedOffset + embeddingSeeds.size()];
-        bytes[FEATURE_COUNT_OFFSET] = (byte) embeddingSeeds.size();
         embeddingSeeds.copyTo(bytes, seedOffset);
         INT32_LE.set(bytes, PAIR_COUNT_OFFSET, swipes.getPairCount());
         swipes.encodeTo(ByteBuffer.wrap(bytes).position(swipeOffset));
@@ -92,8 +95,7 @@ final class GradientCodec {
             buffer = new byte[Math.max(size, buffer.length * 2)];
         }
         encoded.copyTo(buffer, 0);
-        int seedCount = size < HEADER_BYTES ? 0 : Byte.toUnsignedInt(buffer[FEATURE_COUNT_OFFSET]);
-        int seedOffset = size - seedCount;
+        int seedOffset = size - featureCount;
         int pairCount = size < HEADER_BYTES ? 0 : (int) INT32_LE.get(buffer, PAIR_COUNT_OFFSET);
         long totalRowBytes = seedOffset - Integer.toUnsignedLong(pairCount) * SwipeList.PAIR_BYTES - HEADER_BYTES;
         if (totalRowBytes < 0 || totalRowBytes % rowBytes != 0) {
@@ -109,7 +111,7 @@ final class GradientCodec {
             sums.addEncodedValues(rows[entry], weighted, eventCount, buffer, offset + KEY_BYTES + countBytes);
         }
         swipes.addEncoded(ByteBuffer.wrap(buffer, 0, seedOffset).position(HEADER_BYTES + rowCount * rowBytes));
-        optimizer.setEmbeddingSeeds(ByteString.copyFrom(buffer, seedOffset, seedCount));
+        optimizer.setEmbeddingSeeds(ByteString.copyFrom(buffer, seedOffset, featureCount));
     }
 
     private void findRows(int rowCount, int rowBytes, int countBytes, KeyIndex index) {

@@ -2,6 +2,7 @@ package dev.tuvalu.model.learning;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
@@ -98,12 +99,8 @@ public final class LocalModel implements AutoCloseable {
         rowGradients.forEach(accumulator::addGradients);
         ShardTable table = tables[shard];
         EncodedStep step = encoders[shard].encodeStep(table, accumulator, clockMillis, roundingRandom);
-        SkipChanges skips = skipEncoder.encodeSwipes(
-                table.getSkipStore(),
-                accumulator.getSwipes(),
-                encoders[shard].listUpdatedRows(accumulator),
-                0,
-                SkipRetention.UNLIMITED);
+        SkipChanges skips =
+                skipEncoder.encodeSwipes(table.getSkipStore(), accumulator.getSwipes(), 0, SkipRetention.UNLIMITED);
         table.applyStep(table.getMinVersion() + 1, clockMillis, step.rows(), step.optimizer(), step.dormant(), skips);
     }
 
@@ -119,15 +116,22 @@ public final class LocalModel implements AutoCloseable {
     }
 
     private static Schema withoutExpiry(Schema schema) {
-        return schema.withFeatures(schema.features().stream()
-                .map(feature -> new Schema.Feature(
-                        feature.name(),
-                        feature.side(),
-                        TTL,
-                        feature.table(),
-                        feature.idType(),
-                        feature.optional(),
-                        feature.maxIds()))
-                .toList());
+        return new Schema(
+                schema.features().stream()
+                        .map(feature -> new Schema.Feature(
+                                feature.name(),
+                                feature.side(),
+                                TTL,
+                                feature.table(),
+                                feature.idType(),
+                                feature.optional(),
+                                feature.maxIds()))
+                        .collect(ImmutableList.toImmutableList()),
+                schema.objectives(),
+                schema.maxValues(),
+                schema.actionLabels(),
+                schema.dimension(),
+                schema.shardCount(),
+                schema.partitionCount());
     }
 }

@@ -1,13 +1,12 @@
 package dev.tuvalu.model.learning;
 
-import com.google.common.collect.ObjectArrays;
 import dev.tuvalu.core.data.EventLabels;
 import java.util.Arrays;
 
 /** Measures the predictions of each objective against their labels, in constant memory. Thread-safe. */
 public final class QualityMonitor implements PredictionRecorder {
     private final long windowEvents;
-    private QualityHistogram[] histograms;
+    private final QualityHistogram[] histograms;
 
     /** Creates a monitor of all events. */
     public QualityMonitor(int objectiveCount) {
@@ -23,8 +22,7 @@ public final class QualityMonitor implements PredictionRecorder {
 
     @Override
     public synchronized void recordPredictions(float[][] probabilities, EventLabels labels) {
-        reserveObjectives(probabilities.length);
-        for (int objective = 0; objective < probabilities.length; objective++) {
+        for (int objective = 0; objective < histograms.length; objective++) {
             histograms[objective].recordPredictions(objective, probabilities[objective], labels);
         }
     }
@@ -36,14 +34,6 @@ public final class QualityMonitor implements PredictionRecorder {
 
     /** Returns the weighted results, with the number of all events that had a label for {@code objective}. */
     public synchronized Quality getQuality(int objective) {
-        reserveObjectives(objective + 1);
         return histograms[objective].getQuality();
-    }
-
-    /** A running cluster can append objectives. */
-    private void reserveObjectives(int objectiveCount) {
-        while (histograms.length < objectiveCount) {
-            histograms = ObjectArrays.concat(histograms, new QualityHistogram(windowEvents));
-        }
     }
 }

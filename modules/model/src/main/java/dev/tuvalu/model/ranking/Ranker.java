@@ -60,10 +60,8 @@ public final class Ranker {
         if (maxDepth > 0) {
             reaction.computeDepths(candidateCount, depths);
         }
-        // For a request without weights, this getter allocates an empty map.
-        boolean hasWeights = request.getObjectiveWeightsCount() > 0;
         for (int candidate = 0; maxDepth > 0 && candidate < candidateCount; candidate++) {
-            scores[candidate] = hasWeights
+            scores[candidate] = request.getObjectiveWeightsCount() > 0
                     ? (float) (predictions[candidate] - depths[candidate] * 2 * sumRange)
                     : SkipReaction.demoteProbability(probabilities[0][candidate], depths[candidate], maxDepth)
                             * maxValues[0];

@@ -2,7 +2,6 @@ package dev.tuvalu.model.row;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import java.util.stream.IntStream;
 
 /**
  * One byte per feature, from which {@link RowOptimizer} derives the initial embedding of each ID.
@@ -40,12 +39,5 @@ public final class EmbeddingSeeds {
             }
         }
         return ByteString.copyFrom(seeds);
-    }
-
-    /** Drops the last seeds, or adds those of appended features. */
-    public static ByteString resizeSeeds(ByteString seeds, int featureCount) {
-        return seeds.size() >= featureCount
-                ? seeds.substring(0, featureCount)
-                : convertSeeds(seeds, IntStream.range(0, seeds.size()).toArray(), featureCount);
     }
 }

@@ -50,7 +50,7 @@ public final class RowGradients {
 
     public RowGradients(Schema schema) {
         dimension = schema.dimension();
-        objectiveCount = schema.biasCount();
+        objectiveCount = schema.getObjectiveCount();
         summaryOffset = dimension + 2 * objectiveCount;
         valueCount = summaryOffset + WEIGHTED_BIASES + objectiveCount;
         blockCount = dimension / BLOCK_LENGTH;

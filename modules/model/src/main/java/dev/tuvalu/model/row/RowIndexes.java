@@ -2,7 +2,6 @@ package dev.tuvalu.model.row;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tuvalu.core.data.NumberKnots;
 import java.util.Arrays;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,6 @@ public final class RowIndexes {
 
     private int[] indexes;
     private int size;
-    private int[] emptyStarts = new int[0];
 
     /** Creates an empty mapping for an expected {@code capacity} IDs of all features. */
     public RowIndexes(int featureCount, int capacity) {
@@ -48,16 +46,6 @@ public final class RowIndexes {
         idStarts[feature] = starts;
         size += idCount;
         return featureOffsets[feature];
-    }
-
-    /** Gives each of {@code eventCount} events no ID of the features in {@code mask}, whether or not they have been added. */
-    public void omitFeatures(long mask, int eventCount) {
-        for (int feature = 0; mask != 0 && feature < idStarts.length; feature++) {
-            if ((mask >>> feature & 1) == 1) {
-                emptyStarts = emptyStarts.length > eventCount ? emptyStarts : new int[2 * eventCount + 1];
-                addFeature(feature, 0, emptyStarts);
-            }
-        }
     }
 
     /**

@@ -55,7 +55,7 @@ public final class RowOptimizer {
 
     public RowOptimizer(Schema schema, ModelSettings settings) {
         dimension = schema.dimension();
-        objectiveCount = schema.biasCount();
+        objectiveCount = schema.getObjectiveCount();
         int featureCount = schema.getFeatureCount();
         embeddingSeeds = EmbeddingSeeds.createInitial(featureCount);
         initialMagnitudes = new short[featureCount];
@@ -81,7 +81,7 @@ public final class RowOptimizer {
 
     /** Takes a result of {@code DenseNetwork.getEmbeddingSeeds}. */
     public void setEmbeddingSeeds(ByteString embeddingSeeds) {
-        this.embeddingSeeds = EmbeddingSeeds.resizeSeeds(embeddingSeeds, biasRates.length);
+        this.embeddingSeeds = embeddingSeeds;
     }
 
     /** Writes a new row: zero biases, and an embedding whose signs are derived from the feature's seed and the ID. */

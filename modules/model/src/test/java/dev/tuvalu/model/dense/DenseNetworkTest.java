@@ -85,9 +85,9 @@ class DenseNetworkTest {
     @Test
     void readsFormatVersion3WithTheFeatureIdsAsSeeds() {
         int seedOffset = 5 * Integer.BYTES + LabelWeights.getEncodedBytes(1);
-        ByteString encoded = removeSchemaFields(network.encode());
-        byte[] bytes = encoded.substring(0, 5 * Integer.BYTES + LabelWeights.getEncodedBytes(1, 3))
-                .concat(encoded.substring(seedOffset + 4))
+        byte[] bytes = network.encode()
+                .substring(0, 5 * Integer.BYTES + LabelWeights.getEncodedBytes(1, 3))
+                .concat(network.encode().substring(seedOffset + 4))
                 .toByteArray();
         bytes[0] = 3;
 
@@ -104,9 +104,8 @@ class DenseNetworkTest {
                 .network()
                 .encode();
         int lateOffset = 5 * Integer.BYTES + LabelWeights.getEncodedBytes(1, 4);
-        byte[] bytes = removeSchemaFields(encoded)
-                .substring(0, lateOffset)
-                .concat(removeSchemaFields(encoded).substring(5 * Integer.BYTES + LabelWeights.getEncodedBytes(1)))
+        byte[] bytes = encoded.substring(0, lateOffset)
+                .concat(encoded.substring(5 * Integer.BYTES + LabelWeights.getEncodedBytes(1)))
                 .toByteArray();
         bytes[0] = 4;
 
@@ -161,11 +160,6 @@ class DenseNetworkTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> TestModel.parseConfig("model.hidden_units = 48"))
                 .withMessageContaining("model.hidden_units is 48");
-    }
-
-    /** Removes the count of request-side features and the mask of disabled ones, which version 5 added to the header. */
-    private static ByteString removeSchemaFields(ByteString encoded) {
-        return encoded.substring(0, 5 * Integer.BYTES).concat(encoded.substring(6 * Integer.BYTES + Long.BYTES));
     }
 
     private static ByteString encodeEvent(int label, float weight) {

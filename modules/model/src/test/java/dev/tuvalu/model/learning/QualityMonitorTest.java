@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QualityMonitorTest {
     @ParameterizedTest
@@ -99,18 +98,6 @@ class QualityMonitorTest {
     @ParameterizedTest(name = "late share {0}, late predictions times {1}")
     @CsvSource({"0.78, 0.7", "1, 1"})
     void measuresLateLabelsAsThoseOfTheirEarlierEvents(double lateShare, float predictionFactor) {
-        assertLateLabelsAreMeasured(lateShare, predictionFactor);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Without immediate labels, the monitor uses the late events' own, lower predictions",
-            withExceptions = AssertionError.class)
-    void measuresLabelsThatAreAllLateAsThoseOfTheirEarlierEvents() {
-        assertLateLabelsAreMeasured(1, 0.7f);
-    }
-
-    private static void assertLateLabelsAreMeasured(double lateShare, float predictionFactor) {
         var random = new Random(1);
         var expected = new QualityMonitor(1);
         var actual = new QualityMonitor(1);

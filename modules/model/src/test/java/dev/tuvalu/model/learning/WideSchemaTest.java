@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Features without signal must cost a new model little, with default settings. */
 class WideSchemaTest {
@@ -47,21 +46,6 @@ class WideSchemaTest {
                 .allSatisfy(quality -> assertThat(quality.logLoss()).isLessThan(computeEntropy(quality)));
         assertThat(qualities.getFirst().auc())
                 .isGreaterThan(evaluateEvents(4, "", events).getFirst().auc() - 0.005);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "100 positive labels do not tell the features with a signal from the others",
-            withExceptions = AssertionError.class)
-    void objectiveWith100PositivesLosesLittleTo30Features() {
-        List<NamedEvent> events = new SyntheticFeeds(6).generateRareObjectives(50_000);
-        String overrides = "model.objectives = [finish, like, follow]";
-
-        // A constant is no fair baseline here, because any model's first predictions are 0.5.
-        double narrowLoss = evaluateEvents(4, overrides, events).getLast().logLoss();
-        double wideLoss = evaluateEvents(30, overrides, events).getLast().logLoss();
-
-        assertThat(wideLoss).isLessThan(1.003 * narrowLoss);
     }
 
     @Test

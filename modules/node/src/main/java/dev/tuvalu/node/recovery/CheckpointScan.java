@@ -2,17 +2,13 @@ package dev.tuvalu.node.recovery;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import dev.tuvalu.log.CheckpointLists;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.ChunkFragments;
 import dev.tuvalu.log.proto.CheckpointLedger;
 import dev.tuvalu.log.proto.CheckpointMetadata;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 
@@ -25,52 +21,16 @@ final class CheckpointScan {
     private final RecoveryContext context;
     private final CheckpointMetadata metadata;
     private long lostFragmentCount;
-    private boolean hasLostRetainedLedger;
 
-    /** Reads every fragment, and the last one of each ledger that only a retained checkpoint has. */
+    /** Reads every fragment. */
     CheckpointScan(RecoveryContext context, CheckpointStore store) throws Exception {
-        this(context, context.runOnLoop(store::readMetadata));
-        Set<CheckpointLedger> lostLedgers = new HashSet<>();
-        for (CheckpointLedger ledger : listRetainedLedgers(metadata)) {
-            if (context.isEntryLost(ledger.getLedgerId(), ledger.getEntryCount() - 1)) {
-                lostLedgers.add(ledger);
-            }
-        }
-        // A running writer may have replaced or released a checkpoint, and deleted it, meanwhile.
-        CheckpointMetadata current = context.runOnLoop(store::readMetadata);
-        if (!current.getLedgersList().equals(metadata.getLedgersList())) {
+        this.context = context;
+        metadata = context.runOnLoop(store::readMetadata);
+        lostFragmentCount = readContents(_ -> true, _ -> {});
+        // A running writer may have replaced and deleted the checkpoint meanwhile.
+        if (!context.runOnLoop(store::readMetadata).equals(metadata)) {
             lostFragmentCount = 0;
         }
-        hasLostRetainedLedger = !Collections.disjoint(lostLedgers, listRetainedLedgers(current));
-    }
-
-    private CheckpointScan(RecoveryContext context, CheckpointMetadata metadata) throws Exception {
-        this.context = context;
-        this.metadata = metadata;
-        lostFragmentCount = readContents(_ -> true, _ -> {});
-    }
-
-    /** Returns the newest intact retained checkpoint from which the steps of {@code log} reach this one. */
-    Optional<CheckpointScan> findReplacement(LogScan log) throws Exception {
-        for (CheckpointMetadata retained : metadata.getRetainedList().reversed()) {
-            if (retained.getChunkCount() > 0
-                    && log.findReadableEnd(Math.max(0, retained.getOldestVersion() - 1)) >= getNewestVersion()) {
-                var scan = new CheckpointScan(context, retained);
-                if (scan.lostFragmentCount == 0) {
-                    return Optional.of(scan);
-                }
-            }
-        }
-        return Optional.empty();
-    }
-
-    boolean hasLostRetainedLedger() {
-        return hasLostRetainedLedger;
-    }
-
-    /** Returns the oldest version of the first retained checkpoint, or of the committed one. */
-    long getFirstRetainedVersion() {
-        return CheckpointLists.getFirstVersion(metadata);
     }
 
     long getOldestVersion() {
@@ -102,13 +62,6 @@ final class CheckpointScan {
         return readContents(key -> key == attachmentKey, contents::add) > 0
                 ? Optional.empty()
                 : contents.stream().findFirst();
-    }
-
-    private static Set<CheckpointLedger> listRetainedLedgers(CheckpointMetadata committed) {
-        Set<CheckpointLedger> ledgers = new HashSet<>();
-        committed.getRetainedList().forEach(retained -> ledgers.addAll(retained.getLedgersList()));
-        committed.getLedgersList().forEach(ledgers::remove);
-        return ledgers;
     }
 
     /** Returns the number of lost fragments in the ledgers with the selected attachment keys. */

@@ -164,7 +164,7 @@ public final class ClusterRecovery {
         if (!acceptsLoss || !(isRolledBack || wasInterrupted)) {
             var inspection = new ClusterRepair(context, false);
             if (inspection.describeDamage().isEmpty() && !wasInterrupted) {
-                output.accept("Nothing is lost: the latest checkpoints and all later entries are readable.");
+                output.accept("Nothing is lost: every log and checkpoint is readable to its end.");
                 return false;
             }
             if (!acceptsLoss) {

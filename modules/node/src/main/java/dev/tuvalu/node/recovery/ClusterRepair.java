@@ -5,7 +5,6 @@ import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.controller.Controller;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Role;
-import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.LogEditor;
 import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.shard.LogPosition;
@@ -66,7 +65,6 @@ final class ClusterRepair {
                     partition,
                     partitionCount,
                     eventStartOffsets.get(partition),
-                    findLowestKnownWatermark(partition),
                     highestWatermark,
                     hasUnknownWatermarks,
                     mayLackLedgers,
@@ -90,12 +88,7 @@ final class ClusterRepair {
                 shard.getFindings().forEach(text -> findings.add(new Finding(text)));
                 findings.add(shard.describeSource());
                 findings.addAll(truncations);
-                if (mayLackRollback(shard)) {
-                    findings.add(new Finding(
-                            "LOST: any parameters that a rollback or a restore wrote after that version, because no event log has them.",
-                            Loss.ROW_OPERATIONS,
-                            Loss.ROLLBACK));
-                } else if (mayLackRestoredRows(shard)) {
+                if (mayLackRestoredRows(shard)) {
                     findings.add(new Finding(
                             "LOST: any rows that a restore wrote after that version, because no event log has them.",
                             Loss.ROW_OPERATIONS));
@@ -103,10 +96,6 @@ final class ClusterRepair {
                     findings.add(new Finding("The event logs retain what follows."));
                 }
                 lines.add(Finding.joinFindings("Shard " + shard.getShard(), findings));
-            } else if (shard.hasLostHistory()) {
-                lines.add(new Finding(
-                        "Shard %d: Some of its earlier states have no intact copy, but only a rollback reads them."
-                                .formatted(shard.getShard())));
             }
         }
         return lines;
@@ -132,14 +121,6 @@ final class ClusterRepair {
                         .get(partition)
                         .replacePartition(
                                 findLowestWatermark(replacedShards, partition), findLowestWatermark(shards, partition));
-            }
-        }
-        for (ShardDiagnosis shard : shards) {
-            // A replaced shard keeps its retained checkpoints until its new one is committed.
-            if (shard.hasLostHistory() && !replacedShards.contains(shard)) {
-                // The next owner then truncates the delta log.
-                CheckpointStore store = context.openCheckpoints(StoredNames.getShardCheckpointName(shard.getShard()));
-                context.runOnLoop(() -> store.releaseCheckpoints(Long.MAX_VALUE));
             }
         }
         // The shards' clocks advance together, so another's serves where a shard's own is lost.
@@ -178,32 +159,12 @@ final class ClusterRepair {
                                                         .offset()));
     }
 
-    /** Returns the shard's base step if later steps may be lost. {@code REMAINS} has a finding of its own. */
-    private static Optional<Step> findOutdatedBaseStep(ShardDiagnosis shard) {
-        return shard.getBaseStep()
-                .filter(_ -> shard.getSource() != ShardDiagnosis.Source.REMAINS)
-                .filter(base -> base.getVersion() < shard.getLatestStep().getVersion() || shard.mayLackLatestStep());
-    }
-
-    /** Unlike a restore, a rollback does not log its dense network in an event log, so this applies to the dense shard too. */
-    private boolean mayLackRollback(ShardDiagnosis shard) throws Exception {
-        Optional<Step> base = findOutdatedBaseStep(shard);
-        if (base.isEmpty()) {
-            return false;
-        }
-        for (int partition = 0; partition < partitions.size(); partition++) {
-            if (partitions
-                    .get(partition)
-                    .hasRollbackFrom(getBaseWatermark(shard, partition).offset())) {
-                return true;
-            }
-        }
-        return base.get().getOperationState().getIncompleteRestore().getPaused();
-    }
-
     private boolean mayLackRestoredRows(ShardDiagnosis shard) {
         return shard.getShard() != context.node().schema().getDenseShard()
-                && findOutdatedBaseStep(shard)
+                && shard.getSource() != ShardDiagnosis.Source.REMAINS
+                && shard.getBaseStep()
+                        .filter(base ->
+                                base.getVersion() < shard.getLatestStep().getVersion() || shard.mayLackLatestStep())
                         .filter(base ->
                                 precedesRestoredRows(base, Lists.transform(shards, ShardDiagnosis::getLatestStep)))
                         .isPresent();
@@ -244,17 +205,11 @@ final class ClusterRepair {
                 .orElse(Long.MAX_VALUE);
     }
 
-    private long findLowestKnownWatermark(int partition) {
-        return findLowestWatermark(
-                shards.stream().filter(shard -> shard.getBaseStep().isPresent()).toList(), partition);
-    }
-
     /** A state with unknown watermarks may have any event, and none may be trained twice. */
     private LogPosition getBaseWatermark(ShardDiagnosis shard, int partition) {
         return shard.getBaseStep()
                 .map(step -> LogPosition.readWatermark(step, partition))
-                .orElseGet(
-                        () -> LogPosition.fromOffset(partitions.get(partition).getKnownEndOffset()));
+                .orElse(LogPosition.fromOffset(partitions.get(partition).getKnownEndOffset()));
     }
 
     private LogPosition findHighestWatermark(int partition) {

@@ -15,12 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/**
- * What can still be read of one log. The scan fences the writer, which takes the log over again unless it is locked.
- *
- * <p>The leading ledgers that only a rollback or a follower reads are the log's <em>history</em>. They are most of a busy log, so the
- * scan reads one entry of each, and otherwise treats them as truncated.
- */
+/** What can still be read of one log. The scan fences the writer, which takes the log over again unless it is locked. */
 final class LogScan {
     /** The log's entries {@code [startOffset, endOffset)} are in {@code ledger}. */
     record LedgerSpan(LogLedger ledger, long startOffset, long endOffset) {}
@@ -29,13 +24,11 @@ final class LogScan {
     private final LogMetadata metadata;
     private final List<LedgerSpan> spans = new ArrayList<>();
     private final RangeSet<Long> lostOffsets = TreeRangeSet.create();
-    private final List<LedgerSpan> historySpans;
-    private long lostHistoryEndOffset;
     private long endOffset;
     private boolean endCertain = true;
 
-    /** Reads every entry from the ledger that has {@code firstNeededOffset} on, and at least the ledger of the last entry. */
-    LogScan(RecoveryContext context, LogEditor log, long firstNeededOffset) throws Exception {
+    /** Reads every retained entry. */
+    LogScan(RecoveryContext context, LogEditor log) throws Exception {
         this.context = context;
         metadata = context.runOnLoop(log::readMetadata);
         endOffset = metadata.getStartOffset();
@@ -50,44 +43,17 @@ final class LogScan {
             spans.add(new LedgerSpan(ledger, endOffset, endOffset + entryCount));
             endOffset += entryCount;
         }
-        historySpans = listClosedSpansBelow(Math.min(firstNeededOffset, endOffset - 1));
-        spans.subList(0, historySpans.size()).clear();
-        for (LedgerSpan span : historySpans) {
-            long lastEntry = LogEditor.FIRST_ENTRY + span.ledger().getEntryCount() - 1;
-            if (context.isEntryLost(span.ledger().getLedgerId(), lastEntry)) {
-                lostHistoryEndOffset = span.endOffset();
-            }
-        }
         readEntries(getStartOffset(), endOffset, (offset, entry) -> {
             if (entry.isEmpty()) {
                 lostOffsets.add(Range.closedOpen(offset, offset + 1));
             }
         });
         // A running writer may have truncated the log meanwhile.
-        long truncatedOffset = context.runOnLoop(log::readMetadata).getStartOffset();
-        lostOffsets.remove(Range.lessThan(truncatedOffset));
-        if (lostHistoryEndOffset <= truncatedOffset) {
-            lostHistoryEndOffset = 0;
-        }
+        lostOffsets.remove(Range.lessThan(context.runOnLoop(log::readMetadata).getStartOffset()));
     }
 
-    /** Returns the offset that follows the history. */
     long getStartOffset() {
-        return historySpans.isEmpty()
-                ? metadata.getStartOffset()
-                : historySpans.getLast().endOffset();
-    }
-
-    /** Returns the end of the history's last lost ledger, or 0. */
-    long getLostHistoryEndOffset() {
-        return lostHistoryEndOffset;
-    }
-
-    /** Returns the history that follows its last lost ledger. */
-    List<LedgerSpan> listIntactHistory() {
-        return historySpans.stream()
-                .dropWhile(span -> span.endOffset() <= lostHistoryEndOffset)
-                .toList();
+        return metadata.getStartOffset();
     }
 
     long getEndOffset() {
@@ -103,11 +69,8 @@ final class LogScan {
         return metadata.getPendingEntry();
     }
 
-    /** Returns the leading closed ledgers after the history whose entries all precede {@code offset}. */
-    List<LedgerSpan> listClosedSpansBelow(long offset) {
-        return spans.stream()
-                .takeWhile(span -> span.endOffset() <= offset && span.ledger().getState() != LogLedger.State.OPEN)
-                .toList();
+    List<LedgerSpan> getSpans() {
+        return List.copyOf(spans);
     }
 
     /** Returns a mutable copy, whose ranges are closed below and open above. */
@@ -135,7 +98,7 @@ final class LogScan {
         return readable.isEmpty() ? Optional.empty() : readEntry(readable.span().upperEndpoint() - 1);
     }
 
-    /** Passes each entry of {@code [fromOffset, toOffset)} that follows the history to {@code consumer}, with its offset. */
+    /** Passes each retained entry of {@code [fromOffset, toOffset)} to {@code consumer}, with its offset. */
     void readEntries(long fromOffset, long toOffset, EntryConsumer consumer) throws Exception {
         for (LedgerSpan span : spans) {
             long shift = LogEditor.FIRST_ENTRY - span.startOffset();

@@ -16,10 +16,7 @@ enum Loss {
     SOURCE_OFFSETS(
             "A source whose offset may be wrong is removed, so its Kafka consumer stops until it is given --skip-to."),
     ROW_OPERATIONS("Deleted rows may return, at once or with a restore. After the last batch is sent again, repeat the"
-            + " recent restores, imports and deletions, each deletion with a new batch_id."),
-    ROLLBACK(
-            "A shard that has lost a rollback keeps the undone events, and trains the later ones twice. A rollback cannot cross"
-                    + " a repair, so restore a snapshot, or accept that state with: tuvalu rollback --allow-incomplete --to TIME_AFTER_REPAIR");
+            + " recent restores, imports and deletions, each deletion with a new batch_id.");
 
     private final String consequence;
 

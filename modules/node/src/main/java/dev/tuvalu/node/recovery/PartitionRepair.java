@@ -6,20 +6,18 @@ import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogEditor;
 import dev.tuvalu.log.StoredNames;
+import dev.tuvalu.log.proto.LogLedger;
 import dev.tuvalu.node.recovery.LogScan.LedgerSpan;
 import dev.tuvalu.shard.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
 
 /**
  * The damage of one partition's event log and fingerprint checkpoint, and its repair. Every surviving entry keeps its
@@ -42,18 +40,12 @@ final class PartitionRepair {
     private final List<ByteString> pendingEntries = new ArrayList<>();
     private long pendingBytes;
 
-    /** The offsets of the rollbacks' beginnings, from {@link #scannedStartOffset} on. */
-    private final NavigableSet<Long> rollbackOffsets = new TreeSet<>();
-
-    private long scannedStartOffset = Long.MAX_VALUE;
-
-    /** {@code startOffset} and the watermarks were read earlier, so a running leader causes no finding. */
+    /** {@code startOffset} and {@code highestWatermark} were read earlier, so a running leader causes no finding. */
     PartitionRepair(
             RecoveryContext context,
             int partition,
             int partitionCount,
             long startOffset,
-            long lowestWatermarkOffset,
             LogPosition highestWatermark,
             boolean hasUnknownWatermarks,
             boolean mayLackLedgers,
@@ -65,10 +57,7 @@ final class PartitionRepair {
         Optional<IngestCopy> copy = IngestCopy.findNewestCopy(context, ingestNodes, partition);
         CheckpointStore store = context.openCheckpoints(StoredNames.getFingerprintCheckpointName(partition));
         var checkpoint = new CheckpointScan(context, store);
-        long fingerprintedOffset = checkpoint.getLostFragmentCount() == 0
-                ? checkpoint.getOldestVersion()
-                : copy.map(IngestCopy::getSummarizedOffset).orElse(0L);
-        log = new LogScan(context, editor, Math.min(lowestWatermarkOffset, fingerprintedOffset));
+        log = new LogScan(context, editor);
         fingerprints = new FingerprintRepair(context, store, checkpoint, log, startOffset, copy, mayLackLedgers);
         long watermarkEndOffset = highestWatermark.offset() + (highestWatermark.eventIndex() > 0 ? 1 : 0);
         knownEndOffset = Math.max(log.getEndOffset(), Math.max(watermarkEndOffset, fingerprints.getKnownEndOffset()));
@@ -86,27 +75,9 @@ final class PartitionRepair {
                 : Comparators.max(watermark, LogPosition.fromOffset(log.getStartOffset()));
     }
 
-    /** Returns whether a surviving entry at or after {@code startOffset} begins a rollback. */
-    boolean hasRollbackFrom(long startOffset) throws Exception {
-        if (startOffset < scannedStartOffset) {
-            log.readEntries(startOffset, Math.min(scannedStartOffset, log.getEndOffset()), (offset, entry) -> {
-                if (entry.filter(PartitionRepair::beginsRollback).isPresent()) {
-                    rollbackOffsets.add(offset);
-                }
-            });
-            scannedStartOffset = startOffset;
-        }
-        return rollbackOffsets.ceiling(startOffset) != null;
-    }
-
     /** Returns one sentence per kind of damage. Every shard keeps the effect of the entries below {@code trainedOffset}. */
     List<Finding> listFindings(long trainedOffset) throws Exception {
         List<Finding> findings = new ArrayList<>();
-        if (log.getLostHistoryEndOffset() > 0) {
-            findings.add(new Finding(
-                    "Some entries below offset %d have no intact copy, but only a rollback or a follower reads them."
-                            .formatted(log.getLostHistoryEndOffset())));
-        }
         RangeSet<Long> trained = listLostOffsets().subRangeSet(Range.lessThan(trainedOffset));
         if (!trained.isEmpty()) {
             findings.add(new Finding("The entries at offsets %s have no intact copy, but every shard has trained them."
@@ -142,7 +113,7 @@ final class PartitionRepair {
      * Requires that the log is locked. Copies it from the first damaged ledger on into one new ledger, which also gets
      * the entries from {@code retainedOffset}. Ingest may have recorded those as trained, but it truncates only whole
      * ledgers, and the end of this one lies beyond every watermark. The fingerprints come first, because the new ledger
-     * does not show which entries are lost. The history is truncated after its last lost ledger.
+     * does not show which entries are lost.
      */
     void replacePartition(long retainedOffset, long trainedOffset) throws Exception {
         RangeSet<Long> lostOffsets = listLostOffsets();
@@ -152,8 +123,10 @@ final class PartitionRepair {
         long firstOffset = lostOffsets.isEmpty()
                 ? retainedOffset
                 : Math.min(retainedOffset, lostOffsets.span().lowerEndpoint());
-        List<LedgerSpan> keptSpans = new ArrayList<>(log.listIntactHistory());
-        keptSpans.addAll(log.listClosedSpansBelow(firstOffset));
+        List<LedgerSpan> keptSpans = log.getSpans().stream()
+                .takeWhile(
+                        span -> span.endOffset() <= firstOffset && span.ledger().getState() != LogLedger.State.OPEN)
+                .toList();
         LogEditor.Replacement replacement = context.runOnLoop(editor::beginReplacement);
         long copiedOffset =
                 keptSpans.isEmpty() ? log.getStartOffset() : keptSpans.getLast().endOffset();
@@ -163,27 +136,14 @@ final class PartitionRepair {
                         ErrorCode.UNAVAILABLE,
                         "The entry at offset %d has just become unreadable. Run the command again".formatted(offset));
             }
-            appendEntry(
-                    replacement,
-                    entry.orElseGet(() -> EventEntryCodec.markLost(removals.getOrDefault(offset, HEARTBEAT))));
+            appendEntry(replacement, entry.orElse(removals.getOrDefault(offset, HEARTBEAT)));
         });
         for (long offset = log.getEndOffset(); offset < knownEndOffset + Log.PADDING_ENTRY_COUNT; offset++) {
-            ByteString entry = removals.getOrDefault(offset, HEARTBEAT);
-            boolean isLost = offset < knownEndOffset || (offset == knownEndOffset && !log.isEndCertain());
-            appendEntry(replacement, isLost ? EventEntryCodec.markLost(entry) : entry);
+            appendEntry(replacement, removals.getOrDefault(offset, HEARTBEAT));
         }
         context.runOnLoop(() -> replacement.appendEntries(pendingEntries));
         context.runOnLoop(() -> replacement.commitLedger(
-                keptSpans.isEmpty() ? copiedOffset : keptSpans.getFirst().startOffset(),
-                keptSpans.stream().map(LedgerSpan::ledger).toList()));
-    }
-
-    static boolean beginsRollback(ByteString entry) {
-        return EventEntryCodec.parseEntry(entry).getBatchesList().stream()
-                .map(batch ->
-                        EventEntryCodec.decodeOperation(batch.getOperation().getRowOperation()))
-                .anyMatch(operation -> operation.hasRollback()
-                        && operation.getRestorePhase() == RowOperation.RestorePhase.RESTORE_PHASE_BEGIN);
+                log.getStartOffset(), keptSpans.stream().map(LedgerSpan::ledger).toList()));
     }
 
     private RangeSet<Long> listLostOffsets() {

@@ -8,7 +8,6 @@ import dev.tuvalu.log.LogEditor;
 import dev.tuvalu.storage.bookkeeper.LedgerSalvage;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** The connections of one recovery, and its bridge to the classes that are confined to a loop. */
@@ -25,13 +24,6 @@ record RecoveryContext(NodeContext node, Storage storage, LedgerSalvage salvage)
 
     CheckpointStore openCheckpoints(String name) {
         return new CheckpointStore(name, storage, node.controlLoop());
-    }
-
-    /** Reads one entry, which detects the loss of the ledger's disks, but not the corruption of its other entries. */
-    boolean isEntryLost(long ledgerId, long entryId) throws Exception {
-        var isLost = new AtomicBoolean();
-        salvage.readEntries(ledgerId, entryId, entryId + 1, (_, entry) -> isLost.set(entry.isEmpty()));
-        return isLost.get();
     }
 
     /** Starts {@code operation} on the loop, and returns its result or throws its failure. */

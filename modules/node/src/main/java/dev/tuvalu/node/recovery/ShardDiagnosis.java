@@ -21,7 +21,7 @@ final class ShardDiagnosis {
     enum Source {
         /** A running trainer's copy. */
         TRAINER,
-        /** The committed checkpoint or else a retained one, and the steps up to the first lost one. */
+        /** The checkpoint, and the steps up to the first lost one. */
         CHECKPOINT,
         /** The steps from version 1 up to the first lost one. */
         DELTA_LOG,
@@ -31,11 +31,11 @@ final class ShardDiagnosis {
 
     private final RecoveryContext context;
     private final int shard;
+    private final CheckpointScan checkpoint;
     private final Optional<TrainerCopy> trainerCopy;
+    private final LogScan log;
     private final List<String> findings = new ArrayList<>();
-    private CheckpointScan checkpoint;
-    private LogScan log;
-    private Optional<Step> lastStoredStep = Optional.empty();
+    private final Optional<Step> lastStoredStep;
     private Source source = Source.REMAINS;
     private Optional<Step> baseStep = Optional.empty();
 
@@ -47,15 +47,10 @@ final class ShardDiagnosis {
         long startOffset = context.runOnLoop(editor::readMetadata).getStartOffset();
         checkpoint = new CheckpointScan(context, context.openCheckpoints(StoredNames.getShardCheckpointName(shard)));
         trainerCopy = TrainerCopy.findNewestCopy(context, trainers, shard);
-        log = new LogScan(context, editor, getFirstNeededOffset());
+        log = new LogScan(context, editor);
+        lastStoredStep = log.readLastEntry().map(ShardFormat::parseStep);
         findDamage(startOffset);
         selectSource();
-        if (!findings.isEmpty() && source != Source.CHECKPOINT && !hasCurrentTrainerCopy()) {
-            // The history may follow a retained checkpoint, start at version 1, or have the last dense network.
-            log = new LogScan(context, editor, /* firstNeededOffset= */ 0);
-            checkpoint = checkpoint.findReplacement(log).orElse(checkpoint);
-            selectSource();
-        }
     }
 
     int getShard() {
@@ -81,12 +76,6 @@ final class ShardDiagnosis {
     /** Returns one sentence per kind of damage; none when the stored shard is whole. */
     List<String> getFindings() {
         return List.copyOf(findings);
-    }
-
-    /** Returns whether a retained checkpoint, or a ledger of the steps that follow it, is lost. Only a rollback reads those. */
-    boolean hasLostHistory() {
-        return checkpoint.hasLostRetainedLedger()
-                || log.getLostHistoryEndOffset() >= Math.max(1, checkpoint.getFirstRetainedVersion());
     }
 
     /**
@@ -172,8 +161,6 @@ final class ShardDiagnosis {
     }
 
     private void selectSource() throws Exception {
-        lastStoredStep = log.readLastEntry().map(ShardFormat::parseStep);
-        baseStep = Optional.empty();
         if (checkpoint.getLostFragmentCount() == 0) {
             offerSource(Source.CHECKPOINT, findPendingStep());
         }

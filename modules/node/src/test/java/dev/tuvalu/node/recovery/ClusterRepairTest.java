@@ -2,11 +2,6 @@ package dev.tuvalu.node.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import dev.tuvalu.api.v1.RowOperation;
-import dev.tuvalu.api.v1.RowOperation.RestorePhase;
-import dev.tuvalu.core.proto.StoredBatch;
-import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.shard.proto.Step;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,20 +21,6 @@ class ClusterRepairTest {
 
         assertThat(ClusterRepair.precedesRestoredRows(base.build(), List.of(latest)))
                 .isEqualTo(expected);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"RESTORE_PHASE_BEGIN,true,true", "RESTORE_PHASE_BEGIN,false,false", "RESTORE_PHASE_FINISH,true,false"})
-    void detectsTheEntryThatBeginsARollback(RestorePhase phase, boolean isRollback, boolean expected) {
-        RowOperation.Builder operation = RowOperation.newBuilder().setRestorePhase(phase);
-        if (isRollback) {
-            operation.getRollbackBuilder().setStartUnixMs(1);
-        }
-        StoredBatch.Builder batch = StoredBatch.newBuilder();
-        batch.getOperationBuilder().setRowOperation(operation.build().toByteString());
-        ByteString entry = EventEntryCodec.encodeEntry(List.of(batch.build()));
-
-        assertThat(PartitionRepair.beginsRollback(entry)).isEqualTo(expected);
     }
 
     private static Step.Builder createStep(long restoreId, long watermark) {

@@ -61,7 +61,7 @@ final class FingerprintRepairTest {
                     context,
                     store,
                     new CheckpointScan(context, store),
-                    new LogScan(context, context.openLog("events-0"), /* firstNeededOffset= */ 0),
+                    new LogScan(context, context.openLog("events-0")),
                     0,
                     Optional.empty(),
                     /* mayLackLedgers= */ false);

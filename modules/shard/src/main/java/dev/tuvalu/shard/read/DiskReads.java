@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 
 /** The keys of a {@link RowRead} that wait for this node's disk, and the shards that are complete apart from them. Not thread-safe. */
 final class DiskReads {
@@ -57,16 +56,11 @@ final class DiskReads {
      * thread of the disk. Returns false, and does nothing, if the disk is overloaded.
      */
     boolean tryStartReads(Runnable onFinished) {
-        return tryStartReads(() -> false, onFinished);
-    }
-
-    /** The same, but the remaining reads fail once {@code isAbandoned} returns true. */
-    boolean tryStartReads(BooleanSupplier isAbandoned, Runnable onFinished) {
         // Only pulls are quantized.
         if (read.getOptions().quantized() ? disk.isExhausted() : disk.isOverloaded()) {
             return false;
         }
-        disk.readRows(reads, isAbandoned, onFinished);
+        disk.readRows(reads, onFinished);
         return true;
     }
 

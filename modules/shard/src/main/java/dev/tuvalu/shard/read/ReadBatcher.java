@@ -91,12 +91,8 @@ final class ReadBatcher {
 
     private void sendSingleRead(String peer, QueuedRead read, Duration timeoutExtension) {
         Duration timeout = callTimeout.plusMillis(read.request().getMaxWaitMillis());
-        Duration extendedTimeout = timeout.plus(timeoutExtension);
-        ReadRowsRequest request = read.request().toBuilder()
-                .setTimeoutMillis(Math.toIntExact(extendedTimeout.toMillis()))
-                .build();
         CompletableFuture<ReadRowsResponse> response =
-                cluster.call(peer, ShardMethods.READ_ROWS, request, extendedTimeout);
+                cluster.call(peer, ShardMethods.READ_ROWS, read.request(), timeout.plus(timeoutExtension));
         loop.onComplete(response, read.onResponse(), read.onFailure());
         if (timeoutExtension.isPositive()) {
             schedulePeerCheck(peer, response, timeout);

@@ -40,10 +40,6 @@ public record ReadOptions(
         return new ReadOptions(token, Duration.ofMillis(waitMillis), allowStale, withEventCounts, false);
     }
 
-    public ReadOptions withDenseRequired() {
-        return new ReadOptions(minToken.withDenseRequired(), maxWait, allowStale, withEventCounts, quantized);
-    }
-
     ReadOptions withoutWait() {
         return new ReadOptions(minToken, Duration.ZERO, allowStale, withEventCounts, quantized);
     }

@@ -5,7 +5,6 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.ModelShape;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.model.row.RowIndexes;
 import dev.tuvalu.model.row.RowQuantizer;
@@ -50,7 +49,6 @@ public final class RowRead {
     private long ageNanos;
     private boolean tokenReflected;
     private @Nullable DenseNetwork network;
-    private @Nullable ModelShape shape;
     private ByteString encodedNetwork = ByteString.EMPTY;
 
     public RowRead(Schema schema) {
@@ -119,11 +117,6 @@ public final class RowRead {
         return demotions;
     }
 
-    @SuppressWarnings("ReferenceEquality") // Comparing contents would cost more than a new buffer saves.
-    boolean hasSchema(Schema other) {
-        return schema == other;
-    }
-
     public KeyBatch getKeys() {
         return keys;
     }
@@ -180,15 +173,11 @@ public final class RowRead {
         return tokenReflected;
     }
 
-    /** Returns the network in the shape of this read's schema, which may be older or newer. */
     public DenseNetwork getNetwork(ModelSettings settings) {
         if (network == null) {
-            network = DenseNetwork.decodeAnySize(schema, settings, encodedNetwork);
+            network = DenseNetwork.decode(schema, settings, encodedNetwork);
         }
-        if (shape == null) {
-            shape = new ModelShape(schema, settings);
-        }
-        return network.resizeTo(shape);
+        return network;
     }
 
     long getUserHash() {

@@ -15,6 +15,8 @@ public final class RowReadPool {
 
     private static final int MAX_IDLE_ROW_INDEXES = 32 << 10;
 
+    private final Schema schema;
+
     /** A read that finishes on the thread that began it stays in that core's cache. */
     @SuppressWarnings("ThreadLocalUsage") // The buffers depend on this node's schema.
     private final ThreadLocal<@Nullable RowRead[]> threadReads = ThreadLocal.withInitial(() -> new RowRead[1]);
@@ -22,8 +24,12 @@ public final class RowReadPool {
     private final Deque<RowRead> idleReads = new ConcurrentLinkedDeque<>();
     private final AtomicInteger idleCount = new AtomicInteger();
 
+    public RowReadPool(Schema schema) {
+        this.schema = schema;
+    }
+
     /** Returns a read without keys. */
-    public RowRead acquireRead(Schema schema) {
+    public RowRead acquireRead() {
         @Nullable RowRead[] threadRead = threadReads.get();
         RowRead read = threadRead[0];
         threadRead[0] = null;
@@ -33,9 +39,6 @@ public final class RowReadPool {
                 return new RowRead(schema);
             }
             idleCount.decrementAndGet();
-        }
-        if (!read.hasSchema(schema)) {
-            return new RowRead(schema);
         }
         read.getKeys().clear();
         return read;

@@ -10,8 +10,6 @@ import dev.tuvalu.shard.proto.ReadRowsRequest;
 import dev.tuvalu.shard.proto.ReadRowsResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /** Serves other nodes' reads from this node's copies, for each shard that has a suitable one. */
 public final class RowServer {
@@ -24,7 +22,7 @@ public final class RowServer {
         this.context = context;
         this.reader = reader;
         this.loop = loop;
-        this.pool = new RowReadPool();
+        this.pool = new RowReadPool(context.schema());
     }
 
     /** Registers the handlers. Reads that had to wait continue on {@code loop}. */
@@ -45,7 +43,7 @@ public final class RowServer {
 
     private CompletableFuture<ReadRowsResponse> readRows(ReadRowsRequest request) {
         int denseShard = context.schema().getDenseShard();
-        RowRead read = pool.acquireRead(context.schema());
+        RowRead read = pool.acquireRead();
         ReadRowsCodec.decodeRequest(request, read, denseShard, context.getNanos());
         var result = new CompletableFuture<ReadRowsResponse>();
         Runnable respond = () -> {
@@ -55,13 +53,11 @@ public final class RowServer {
                     .build());
             pool.releaseRead(read);
         };
-        long deadlineNanos = read.getStartNanos() + TimeUnit.MILLISECONDS.toNanos(request.getTimeoutMillis());
-        BooleanSupplier isAbandoned = () -> request.getTimeoutMillis() > 0 && context.getNanos() - deadlineNanos > 0;
         Runnable readShards = () -> {
             DiskReads diskReads = reader.readShards(read, request.getAllowStale());
             if (diskReads == null) {
                 respond.run();
-            } else if (!diskReads.tryStartReads(isAbandoned, () -> {
+            } else if (!diskReads.tryStartReads(() -> {
                 diskReads.resolveShards();
                 respond.run();
             })) {

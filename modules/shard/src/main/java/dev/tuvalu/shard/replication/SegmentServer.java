@@ -17,8 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 
 /**
  * Serves snapshot segments at a limited rate. A shard admits few receivers at a time, so a mass restart proceeds in
@@ -33,25 +31,21 @@ public final class SegmentServer {
     /** Costs a few percent of each core, the kernel included. A node has one data loop per core. */
     private static final long BYTES_PER_SECOND_PER_LOOP = 24 << 20;
 
-    /** Leaves the network to pulls and pushes, whose latency bounds the rate of training. */
-    private static final int BACKLOG_RATE_DIVISOR = 4;
-
     /** A chunk takes no further segment once its dormant rows have this size. */
     private static final long DORMANT_CHUNK_BYTES = 2 << 20;
 
     private final ShardStore store;
-    private final LongSupplier bytesPerSecond;
+    private final long bytesPerSecond;
     private final Counter sentBytes;
     private final ShardLeases leases = new ShardLeases(MAX_RECEIVERS_PER_SHARD);
     private final AtomicLong nextSendNanos;
 
-    private SegmentServer(NodeContext context, ShardStore store, BooleanSupplier hasBacklog) {
+    private SegmentServer(NodeContext context, ShardStore store) {
         this.store = store;
         long configured = ShardSettings.fromConfig(context.config()).donorBytesPerSecond();
-        long defaultRate = BYTES_PER_SECOND_PER_LOOP * context.dataLoops().size();
         this.bytesPerSecond = configured > 0
-                ? () -> configured
-                : () -> hasBacklog.getAsBoolean() ? defaultRate / BACKLOG_RATE_DIVISOR : defaultRate;
+                ? configured
+                : BYTES_PER_SECOND_PER_LOOP * context.dataLoops().size();
         this.sentBytes = Counter.builder("tuvalu.catch.up.sent")
                 .description("Size of the snapshot segments sent to loading peers")
                 .baseUnit("bytes")
@@ -59,9 +53,8 @@ public final class SegmentServer {
         this.nextSendNanos = new AtomicLong(context.getNanos());
     }
 
-    /** Serves more slowly while {@code hasBacklog} is true, unless {@code catch_up.donor_rate} is set. */
-    public static void registerHandler(NodeContext context, ShardStore store, BooleanSupplier hasBacklog) {
-        var server = new SegmentServer(context, store, hasBacklog);
+    public static void registerHandler(NodeContext context, ShardStore store) {
+        var server = new SegmentServer(context, store);
         context.transport().register(ShardMethods.FETCH_SEGMENTS, server::fetchSegments);
         context.transport().register(ShardMethods.GET_LAST_STEP, shard -> server.getLastStep(shard.getValue()));
     }
@@ -130,7 +123,7 @@ public final class SegmentServer {
     }
 
     private long reserveSendTime(long nowNanos, long sizeBytes) {
-        long durationNanos = TimeUnit.SECONDS.toNanos(sizeBytes) / bytesPerSecond.getAsLong();
+        long durationNanos = TimeUnit.SECONDS.toNanos(sizeBytes) / bytesPerSecond;
         return nextSendNanos.updateAndGet(next -> (next - nowNanos > 0 ? next : nowNanos) + durationNanos)
                 - durationNanos;
     }

@@ -3,10 +3,10 @@ package dev.tuvalu.simulation.history;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.data.EventBatch;
-import dev.tuvalu.core.data.NumberKnots;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.row.NumberKnots;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +29,7 @@ public record CommittedBatch(
         for (int event = 0; event < events.getSize(); event++) {
             var eventKeys = new LinkedHashSet<RowKey>();
             for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
-                int end = schema.isEnabled(feature) ? events.getIdStart(feature, event + 1) : 0;
+                int end = events.getIdStart(feature, event + 1);
                 int limit = settings.features().get(feature).trainedIds();
                 for (int index = Math.max(events.getIdStart(feature, event), end - limit); index < end; index++) {
                     eventKeys.addAll(listValueKeys(schema.getFeature(feature), events.getColumn(feature)[index]));
@@ -44,9 +44,9 @@ public record CommittedBatch(
         if (!feature.isNumeric()) {
             return List.of(new RowKey(feature.table(), value));
         }
-        return NumberKnots.listRowIds(value)
-                .mapToObj(id -> new RowKey(feature.table(), id))
-                .toList();
+        var inner = new RowKey(feature.table(), NumberKnots.getRowId(NumberKnots.getInnerKnot(value)));
+        var outer = new RowKey(feature.table(), NumberKnots.getRowId(NumberKnots.getOuterKnot(value)));
+        return NumberKnots.getOuterShare(value) == 0 ? List.of(inner) : List.of(inner, outer);
     }
 
     CommittedBatch withOperation(RowOperation effectiveOperation) {

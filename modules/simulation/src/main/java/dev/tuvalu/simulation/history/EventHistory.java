@@ -2,10 +2,7 @@ package dev.tuvalu.simulation.history;
 
 import static com.google.common.base.Verify.verify;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
@@ -16,12 +13,10 @@ import dev.tuvalu.core.storage.ControlRecords;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.shard.LogPosition;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /** Every entry that the event logs have committed, truncated ones included, and when clients saw acknowledgements. */
 public final class EventHistory {
@@ -29,7 +24,6 @@ public final class EventHistory {
     private final List<List<List<CommittedBatch>>> entriesByPartition = new ArrayList<>();
     private final List<Timeline> acknowledgedOffsets = new ArrayList<>();
     private final Map<Fingerprint, CommittedBatch> batches = new HashMap<>();
-    private final ListMultimap<Long, CommittedBatch> batchesByUnixMillis = ArrayListMultimap.create();
     private Token sourceToken = Token.EMPTY;
     private long sourceEventCount;
 
@@ -46,11 +40,6 @@ public final class EventHistory {
         return Optional.ofNullable(batches.get(fingerprint));
     }
 
-    /** Returns a view of the partition's committed entries, by offset. */
-    public List<List<CommittedBatch>> listEntries(int partition) {
-        return Collections.unmodifiableList(entriesByPartition.get(partition));
-    }
-
     public void recordAcknowledgement(Fingerprint fingerprint, long nanos) {
         CommittedBatch batch = findBatch(fingerprint).orElseThrow();
         acknowledgedOffsets.get(batch.partition()).recordValue(nanos, batch.endOffset());
@@ -65,16 +54,6 @@ public final class EventHistory {
     /** Returns the lowest token that covers every committed batch of a source. */
     public Token getSourceToken() {
         return sourceToken;
-    }
-
-    /** Lists the batches of the entries whose leader's clock is accepted by {@code isSelected}, in no order. */
-    public List<CommittedBatch> listLoggedBatches(Predicate<Long> isSelected) {
-        return List.copyOf(
-                Multimaps.filterKeys(batchesByUnixMillis, isSelected::test).values());
-    }
-
-    public ListMultimap<Long, CommittedBatch> getBatchesByUnixMillis() {
-        return Multimaps.unmodifiableListMultimap(batchesByUnixMillis);
     }
 
     public long getSourceEventCount() {
@@ -115,7 +94,6 @@ public final class EventHistory {
             batches.putIfAbsent(fingerprint, entry.getLast());
         }
         entries.add(entry);
-        batchesByUnixMillis.putAll(EventEntryCodec.parseEntry(bytes).getUnixMs(), entry);
         return entry;
     }
 

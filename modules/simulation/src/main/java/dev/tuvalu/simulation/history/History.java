@@ -10,7 +10,6 @@ import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.storage.StoredMessages;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.shard.ShardFormat;
 import dev.tuvalu.shard.ShardReplay;
 import dev.tuvalu.shard.proto.DenseTrainingState;
@@ -20,10 +19,7 @@ import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.table.memory.TableMemory;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** The committed state of a cluster at every version, built from its ledger entries and from no node's memory. */
@@ -37,23 +33,17 @@ public final class History {
     private final PairCoverage coverage;
     private final List<ShardHistory> shards = new ArrayList<>();
 
-    /** What restores and rollbacks have added to the dense event count. */
+    /** What restores have added to the dense event count. */
     private long restoredEventCount;
 
     private long minRowCapacity = Long.MAX_VALUE;
     private boolean allowsUnusedDisks;
-
-    /** Each schema that a node has had, and that of {@link #config}, which includes the others. */
-    private final Set<Schema> schemas = new LinkedHashSet<>();
-
-    private int maxNodeFieldCount;
 
     public History(Config config, LongSupplier clockNanos) {
         this.config = config;
         this.schema = Schema.fromConfig(config);
         this.modelSettings = ModelSettings.fromConfig(config);
         this.clockNanos = clockNanos;
-        schemas.add(schema);
         this.events = new EventHistory(schema);
         this.coverage = new PairCoverage(clockNanos);
         this.layout = TableSettings.fromConfig(config).createLayout(schema, true);
@@ -94,24 +84,6 @@ public final class History {
         if (rowCapacity > 0) {
             minRowCapacity = Math.min(minRowCapacity, rowCapacity);
         }
-    }
-
-    public void recordNodeSchema(Schema nodeSchema) {
-        schemas.add(nodeSchema);
-        maxNodeFieldCount = Math.max(maxNodeFieldCount, nodeSchema.getFieldCount());
-    }
-
-    public Set<Schema> getSchemas() {
-        return Collections.unmodifiableSet(schemas);
-    }
-
-    /** Returns whether some node has had more features or objectives than {@code nodeSchema}. */
-    public boolean isOutdated(Schema nodeSchema) {
-        return nodeSchema.getFieldCount() < maxNodeFieldCount;
-    }
-
-    public DenseNetwork decodeNetwork(ByteString encoded) {
-        return DenseNetwork.decodeAnySize(schema, modelSettings, encoded);
     }
 
     public ModelSettings getModelSettings() {
@@ -192,12 +164,6 @@ public final class History {
         CommittedStep step = getShard(shard).addStep(stored, events, getNanos());
         if (hasDenseModel) {
             step.findDenseModel().ifPresent(model -> restoredEventCount += model.getEventCount() - previousEventCount);
-        }
-        if (shard == schema.getDenseShard()) {
-            restoredEventCount += step.batches().stream()
-                    .filter(batch -> batch.stored().hasRetraining())
-                    .mapToLong(batch -> batch.events().getSize())
-                    .sum();
         }
         coverage.recordStep(schema, step);
         return step;

@@ -117,8 +117,6 @@ public final class ShardHistory {
         List<CommittedBatch> batches = Stream.concat(
                         events.listBatches(positionsByVersion.getLast(), watermarks).stream(),
                         findUnloggedOperation(step).stream())
-                .filter(batch ->
-                        !batch.stored().getRetraining().getOmittedShardsList().contains(shard))
                 .map(operations::addBatch)
                 .toList();
         positionsByVersion.add(watermarks);

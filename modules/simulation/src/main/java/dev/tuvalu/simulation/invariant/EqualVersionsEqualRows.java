@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import dev.tuvalu.api.IdColumns;
 import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.RowsRequest;
@@ -14,8 +15,6 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.ModelShape;
-import dev.tuvalu.model.Scorer;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.model.ranking.Ranker;
 import dev.tuvalu.model.row.RowIndexes;
@@ -24,13 +23,8 @@ import dev.tuvalu.model.skip.SkipReaction;
 import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.simulation.history.RowValue;
-import dev.tuvalu.table.skip.SwipeEntry;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.function.LongToIntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Every row, prediction and score equals that of the reference copy at the reported versions. So all copies agree, expired rows
@@ -40,13 +34,13 @@ final class EqualVersionsEqualRows implements Invariant {
     private final History history;
     private final Schema schema;
     private final ModelSettings modelSettings;
-    private final Map<Schema, Scorer> scorers = new HashMap<>();
-    private final Map<Schema, Ranker> rankers = new HashMap<>();
+    private final Ranker ranker;
 
     EqualVersionsEqualRows(History history) {
         this.history = history;
         this.schema = history.getSchema();
         this.modelSettings = ModelSettings.fromConfig(history.getConfig());
+        this.ranker = new Ranker(schema, modelSettings);
     }
 
     @Override
@@ -61,53 +55,20 @@ final class EqualVersionsEqualRows implements Invariant {
                 isEqual &= response.getEmbeddings(index * dimension + element)
                         == expected.getWeight(element) * RowBatch.WEIGHT_UNIT;
             }
-            for (int objective = 0; objective < schema.biasCount(); objective++) {
-                isEqual &= response.getBiases(index * schema.biasCount() + objective)
+            for (int objective = 0; objective < schema.getObjectiveCount(); objective++) {
+                isEqual &= response.getBiases(index * schema.getObjectiveCount() + objective)
                         == expected.getWeight(dimension + objective) * RowBatch.WEIGHT_UNIT;
             }
             verify(isEqual, "Wrong row at index=%s: key=%s, expected=%s, read=%s", index, key, expected, read);
         }
     }
 
-    /** Requires the request's columns to be in schema order. Every schema that accepts the request must give its scores, and one the whole response. */
+    /** Requires the request's columns to be in schema order. */
     @Override
     public void checkScores(ObservedRead read, ScoreRequest request, ScoreResponse response) {
-        ScoreResponse actual = response.toBuilder()
-                .clearVersions()
-                .clearDenseVersion()
-                .clearAgeMs()
-                .clearStale()
-                .clearTokenReflected()
-                .clearReplica()
-                .build();
-        List<ScoreResponse> expected = history.getSchemas().stream()
-                .filter(candidate -> candidate.getFeatureCount() >= request.getColumnsCount()
-                        && candidate
-                                .objectives()
-                                .containsAll(request.getObjectiveWeightsMap().keySet()))
-                .map(candidate -> computeResponse(candidate, read, request, response.getDenseVersion(), actual))
-                .toList();
-        verify(
-                expected.contains(actual)
-                        && expected.stream()
-                                .allMatch(other -> other.getScoresList().equals(actual.getScoresList())),
-                "Wrong scores=%s: expected=%s, read=%s",
-                actual,
-                expected,
-                read);
-    }
-
-    private ScoreResponse computeResponse(
-            Schema schema, ObservedRead read, ScoreRequest request, long denseVersion, ScoreResponse actual) {
-        DenseNetwork network = history.decodeNetwork(history.getEncodedNetwork(denseVersion));
-        int candidateCount = schema.countCandidates(request);
         var keys = new KeyBatch();
         var rowIndexes = new RowIndexes(schema.getFeatureCount(), 0);
         for (int feature = 0; feature < schema.getFeatureCount(); feature++) {
-            if (feature >= request.getColumnsCount() || (network.getDisabledFeatures() >>> feature & 1) == 1) {
-                rowIndexes.addFeature(feature, 0, new int[candidateCount + 1]);
-                continue;
-            }
             Column column = IdColumns.convertToIds(request.getColumns(feature));
             int[] starts = Ints.concat(new int[1], Ints.toArray(column.getIdCountsList()));
             Arrays.parallelPrefix(starts, Integer::sum);
@@ -136,6 +97,8 @@ final class EqualVersionsEqualRows implements Invariant {
             }
             rows.getPresence()[index] = row.isPresent();
         }
+        ByteString network = history.getEncodedNetwork(response.getDenseVersion());
+        int candidateCount = schema.countCandidates(request);
         var features = new SkipFeatures(schema, modelSettings);
         int user = features.findUser(rowIndexes, 0);
         long[] demotions = {};
@@ -143,46 +106,22 @@ final class EqualVersionsEqualRows implements Invariant {
             int shard = keys.getShard(user, schema.shardCount());
             demotions = history.getShard(shard).getDemotions(keys.getHash(user), read.getVersion(shard));
         }
-        DenseNetwork resized = network.resizeTo(new ModelShape(schema, modelSettings));
-        ScoreResponse expected = rankers.computeIfAbsent(schema, _ -> new Ranker(schema, modelSettings))
-                .rankCandidates(
+        ScoreResponse expected = ranker.rankCandidates(
                         request,
                         candidateCount,
-                        resized,
+                        DenseNetwork.decode(schema, modelSettings, network),
                         rows,
                         new SkipReaction(features, keys, rowIndexes, user, demotions))
                 .build();
-        // The reference checks only the order of demoted scores, whose bits must be equal on every replica too.
-        if (expected.equals(actual)) {
-            int[] depths = user >= 0 && rows.getPresence()[user]
-                    ? computeDepths(keys, rowIndexes, keys.getId(user), demotions, candidateCount)
-                    : new int[candidateCount];
-            Scorer scorer = scorers.computeIfAbsent(schema, _ -> new Scorer(schema, modelSettings));
-            new ReferenceRanking(
-                            schema,
-                            request,
-                            scorer.scoreCandidates(resized, keys, rows, rowIndexes, candidateCount),
-                            depths)
-                    .checkResponse(actual);
-        }
-        return expected;
-    }
-
-    /** {@code demotions} has the tags of the user's demoted categories, the most recently skipped one first. */
-    private int[] computeDepths(
-            KeyBatch keys, RowIndexes rowIndexes, long userId, long[] demotions, int candidateCount) {
-        int feature = modelSettings.findResponsiveFeature(schema, Schema.Side.CANDIDATE);
-        long salt = KeyBatch.hashKey(schema.getFeature(feature).name().hashCode(), userId);
-        return IntStream.range(0, candidateCount)
-                .map(candidate -> IntStream.range(
-                                rowIndexes.getStart(feature, candidate), rowIndexes.getStart(feature, candidate + 1))
-                        .mapToLong(offset -> SwipeEntry.computeTag(
-                                salt, keys.getId(rowIndexes.getIndexes()[offset])))
-                        .mapToInt(tag -> Longs.indexOf(demotions, tag))
-                        .map(index -> index < 0 ? 0 : demotions.length - index)
-                        .max()
-                        .orElse(0))
-                .toArray();
+        ScoreResponse actual = response.toBuilder()
+                .clearVersions()
+                .clearDenseVersion()
+                .clearAgeMs()
+                .clearStale()
+                .clearTokenReflected()
+                .clearReplica()
+                .build();
+        verify(actual.equals(expected), "Wrong scores=%s: expected=%s, read=%s", actual, expected, read);
     }
 
     private RowValue getExpectedRow(ObservedRead read, RowKey key) {

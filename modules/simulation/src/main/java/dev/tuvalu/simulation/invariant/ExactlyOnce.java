@@ -69,9 +69,7 @@ final class ExactlyOnce implements Invariant {
             step.findDenseModel().ifPresent(model -> {
                 expectedDenseEventCount = model.getEventCount();
                 verify(
-                        history.getEncodedNetwork(step.version()).equals(model.getNetwork())
-                                || SchemaKeepsModel.isConversion(
-                                        history, model.getNetwork(), history.getEncodedNetwork(step.version())),
+                        history.getEncodedNetwork(step.version()).equals(model.getNetwork()),
                         "The dense network is not the restored one: version=%s",
                         step.version());
             });

@@ -30,8 +30,6 @@ public interface Invariant {
                 new OperationOrder(history),
                 new SnapshotReflectsToken(history),
                 new AlignedCut(history),
-                new PausedTraining(history),
-                new SchemaKeepsModel(history),
                 new DurableDeletionRecord(history),
                 new NoEarlyExpiry(history),
                 new MonotonicShardVersion(history),

@@ -8,7 +8,7 @@ import dev.tuvalu.trainer.TrainerSettings;
 
 /**
  * When a response claims {@code token_reflected}, every shard that it read had trained the token's events. Only a dense network that
- * exceeds {@code trainer.dense_rate} per tick may have deferred them, unless the token or the request requires it.
+ * exceeds {@code trainer.dense_rate} per tick may have deferred them.
  */
 record TokenReflected(History history, double maxUndeferredBytes) implements Invariant {
     TokenReflected(History history) {
@@ -27,8 +27,7 @@ record TokenReflected(History history, double maxUndeferredBytes) implements Inv
 
     private boolean isTokenReflected(ObservedRead read, ShardHistory shard, long version) {
         return shard.isTokenCovered(read.minToken(), version)
-                || (!read.minToken().isDenseRequired()
-                        && shard.isTokenCoveredOrDeferred(read.minToken(), version)
+                || (shard.isTokenCoveredOrDeferred(read.minToken(), version)
                         && history.getEncodedNetwork(version).size() > maxUndeferredBytes);
     }
 

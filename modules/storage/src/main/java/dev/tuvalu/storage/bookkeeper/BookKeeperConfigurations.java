@@ -114,12 +114,6 @@ public final class BookKeeperConfigurations {
         // tick.
         bookie.setProperty("journalWriteBufferSizeKB", FLUSH_BYTES >> 10);
         bookie.setMaxJournalSizeMB(FILE_SIZE_MIB);
-        // BookKeeper extends a file by one such sparse step per record, and writes zeros at the step's end. After a
-        // larger record,
-        // those would overwrite data.
-        bookie.setProperty("journalPreAllocSizeMB", ServerSettings.MAX_FRAME_BYTES >> 20);
-        // Reads use the journal's files too.
-        bookie.setJournalRemovePagesFromCache(false);
         bookie.setMaxBackupJournals(0);
 
         bookie.setLedgerStorageClass(GuardedLedgerStorage.class.getName());
@@ -130,6 +124,7 @@ public final class BookKeeperConfigurations {
         bookie.setProperty("dbStorage_rocksDB_blockCacheSize", 16 << 20);
         // RocksDB preallocates a log of this size, which must fit in the space that ProcessRestart waits for.
         bookie.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 16);
+        bookie.setReadBufferBytes(64 << 10);
         // Small, frequent flushes keep an entry log's fsync from delaying the journal's.
         bookie.setFlushIntervalInBytes(FLUSH_BYTES);
         bookie.setWriteBufferBytes(FLUSH_BYTES);

@@ -1,6 +1,8 @@
 package dev.tuvalu.storage.bookkeeper;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
 import dev.tuvalu.core.proto.VersionState;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.common.ServerSettings;
@@ -84,8 +86,10 @@ public final class BookieDisk {
     }
 
     /** Returns an upper bound of the bytes that the replay of the journal writes to the entry logs. */
-    public static long measureJournalBytes(ServerSettings settings) throws IOException {
-        return JournalRepair.measureRecordBytes(getJournalDirectory(settings).resolve(BookKeeperConstants.CURRENT_DIR));
+    public static long measureJournalBytes(ServerSettings settings) {
+        return Streams.stream(MoreFiles.fileTraverser().breadthFirst(getJournalDirectory(settings)))
+                .mapToLong(file -> file.toFile().length())
+                .sum();
     }
 
     /** Makes the disk safe to serve, completes {@code configuration}, and returns its counter. */

@@ -19,10 +19,12 @@ import org.apache.bookkeeper.proto.BookieProtocol;
 /**
  * Finds the bookies that fail, stall or are slow for this client, long before any registration expires. It counts failed
  * requests, and probes every bookie with a read, which also keeps connections authenticated and ready for a takeover.
+ * A client that appends only heartbeats, or nothing, probes less often until it sees a symptom.
  */
 final class BookieHealthMonitor implements AutoCloseable {
 
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
+    private static final int ROUNDS_PER_IDLE_PROBE = 4;
     private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long SUSPICION_NANOS = Duration.ofSeconds(5).toNanos();
     private static final long ABSENT_LEDGER_ID = Long.MAX_VALUE;
@@ -33,6 +35,8 @@ final class BookieHealthMonitor implements AutoCloseable {
     private final Map<BookieId, Long> lastFailureNanos = new ConcurrentHashMap<>();
     private final BookieLatencies latencies;
     private final PeriodicTask task;
+    private Set<BookieId> probedBookies = Set.of();
+    private int skippedRoundCount;
 
     BookieHealthMonitor(BookieClient client, MachineAwarePlacement placement, BookieLatencies latencies) {
         this.latencies = latencies;
@@ -66,8 +70,14 @@ final class BookieHealthMonitor implements AutoCloseable {
         long nowNanos = System.nanoTime();
         client.getFaultyBookies().forEach(bookie -> lastFailureNanos.put(bookie, nowNanos));
         Set<BookieId> registered = Sets.union(placement.getWritableBookies(), placement.getReadOnlyBookies());
+        boolean isIdle = latencies.isIdle()
+                && probeStartNanos.isEmpty()
+                && probedBookies.containsAll(registered)
+                && lastFailureNanos.values().stream().allMatch(nanos -> nowNanos - nanos > 2 * SUSPICION_NANOS);
+        skippedRoundCount = isIdle ? (skippedRoundCount + 1) % ROUNDS_PER_IDLE_PROBE : 0;
+        probedBookies = Set.copyOf(registered);
         List<BookieId> stalled = new ArrayList<>();
-        for (BookieId bookie : registered) {
+        for (BookieId bookie : skippedRoundCount == 0 ? probedBookies : Set.<BookieId>of()) {
             Long startNanos = probeStartNanos.putIfAbsent(bookie, nowNanos);
             if (startNanos == null) {
                 sendProbe(bookie);

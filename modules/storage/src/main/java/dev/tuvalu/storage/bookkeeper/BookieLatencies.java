@@ -43,6 +43,7 @@ final class BookieLatencies {
 
     private final Map<BookieId, Double> delayNanos = new HashMap<>();
     private final Multiset<BookieId> scores = HashMultiset.create();
+    private boolean previousRoundHasAppends;
 
     synchronized void recordDelay(BookieId bookie, double nanos) {
         delayNanos.merge(bookie, nanos, Math::max);
@@ -61,8 +62,16 @@ final class BookieLatencies {
                 LOGGER.info("Storage node {} is slow, and ledgers leave it", bookie);
             }
         }
+        previousRoundHasAppends = !appends.isEmpty();
         appends.clear();
         delayNanos.clear();
+    }
+
+    /** Returns whether no bookie is or was lately an outlier, and no appends span two rounds, which those of heartbeats do not. */
+    synchronized boolean isIdle() {
+        return scores.isEmpty()
+                && delayNanos.keySet().stream().noneMatch(this::isOutlier)
+                && (appends.isEmpty() || !previousRoundHasAppends);
     }
 
     /** Returns whether new ledgers and reads should avoid the bookie, which costs nothing. */

@@ -72,10 +72,9 @@ public final class BookieMaintenance {
         if (bookie.isReadOnly()) {
             return "This storage node is read-only, because of a full disk or a drain";
         }
-        if (!audit.hasAllCopies()) {
-            return "This storage node has yet to check its copies, or to fetch the entries that it lacks";
-        }
-        return audit.hasSeenDisksRebuilt() ? "" : "The copies of a replaced disk have yet to be rebuilt";
+        return audit.hasAllCopies()
+                ? ""
+                : "This storage node has yet to check its copies, or to fetch the entries that it lacks";
     }
 
     /** Must be called every {@link #POLL_INTERVAL}. */

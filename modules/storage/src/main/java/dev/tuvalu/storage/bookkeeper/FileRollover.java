@@ -1,12 +1,15 @@
 package dev.tuvalu.storage.bookkeeper;
 
+import static dev.tuvalu.storage.common.BlockingCalls.await;
+
 import com.google.common.base.Stopwatch;
 import dev.tuvalu.storage.common.PrivateFields;
 import dev.tuvalu.storage.disk.GuardedLedgerStorage;
-import dev.tuvalu.storage.disk.JournalSync;
-import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.Bookie;
+import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.Journal;
 import org.apache.bookkeeper.bookie.LogMark;
 
 /**
@@ -18,34 +21,48 @@ import org.apache.bookkeeper.bookie.LogMark;
  */
 public final class FileRollover {
     private static final String JOURNAL_LIMIT_FIELD = "maxJournalSize";
-    private static final Duration SYNC_TIMEOUT = Duration.ofHours(1);
 
     private final Duration interval;
-    private final JournalSync journal;
+    private final Bookie bookie;
+    private final Journal journal;
     private final long maxJournalBytes;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
+    private long previousJournalId = -1;
 
     public FileRollover(Bookie bookie, Duration interval) {
         this.interval = interval;
-        this.journal = new JournalSync(bookie);
-        this.maxJournalBytes = PrivateFields.readField(journal.getJournal(), JOURNAL_LIMIT_FIELD, Long.class);
+        this.bookie = bookie;
+        this.journal = ((BookieImpl) bookie).getJournals().getFirst();
+        this.maxJournalBytes = PrivateFields.readField(journal, JOURNAL_LIMIT_FIELD, Long.class);
     }
 
-    public void requestDueRollover() throws IOException {
+    public void requestDueRollover() throws Exception {
         if (stopwatch.elapsed().compareTo(interval) < 0) {
             return;
         }
-        LogMark mark = journal.syncJournal(SYNC_TIMEOUT);
-        // The next file has this limit too until it is restored, so a limit of 0 would create a file per write.
-        PrivateFields.writeField(journal.getJournal(), JOURNAL_LIMIT_FIELD, mark.getLogFileOffset() - 1);
-        try {
-            journal.syncJournal(SYNC_TIMEOUT);
-        } finally {
-            PrivateFields.writeField(journal.getJournal(), JOURNAL_LIMIT_FIELD, maxJournalBytes);
+        LogMark mark = syncJournal();
+        // A journal that has reached its size limit within the interval needs no request.
+        if (mark.getLogFileId() == previousJournalId) {
+            // The next file has this limit too until it is restored, so a limit of 0 would create a file per write.
+            PrivateFields.writeField(journal, JOURNAL_LIMIT_FIELD, mark.getLogFileOffset() - 1);
+            try {
+                syncJournal();
+            } finally {
+                PrivateFields.writeField(journal, JOURNAL_LIMIT_FIELD, maxJournalBytes);
+            }
+            // The next checkpoint deletes the files before the mark.
+            mark = syncJournal();
         }
-        // The next checkpoint deletes the files before the mark.
-        journal.syncJournal(SYNC_TIMEOUT);
-        ((GuardedLedgerStorage) journal.bookie().getLedgerStorage()).rollEntryLog();
+        previousJournalId = mark.getLogFileId();
+        ((GuardedLedgerStorage) bookie.getLedgerStorage()).rollEntryLog();
         stopwatch.reset().start();
+    }
+
+    /** Makes the journal's thread check the size limit, and move the mark to the file that it had open. */
+    private LogMark syncJournal() throws Exception {
+        var result = new CompletableFuture<Integer>();
+        bookie.forceLedger(/* ledgerId= */ 0, (code, _, _, _, _) -> result.complete(code), null);
+        await(result);
+        return new LogMark(journal.getLastLogMark().getCurMark());
     }
 }

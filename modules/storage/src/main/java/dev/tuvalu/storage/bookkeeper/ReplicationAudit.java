@@ -56,7 +56,6 @@ final class ReplicationAudit {
     private long inspectedGeneration;
     private volatile boolean isFullyReplicated;
     private volatile boolean hasAllCopies;
-    private volatile boolean hasSeenDisksRebuilt;
 
     ReplicationAudit(
             BookKeeperConnection bookKeeper,
@@ -85,14 +84,6 @@ final class ReplicationAudit {
     /** Returns whether the latest report has no ledger of which this bookie itself lacks entries. Thread-safe. */
     boolean hasAllCopies() {
         return hasAllCopies;
-    }
-
-    /**
-     * Returns whether a report of this process had no ledger with a copy on a replaced disk. The node that started on the empty
-     * disk has a new bookie ID, which those ledgers do not name, so {@link #hasAllCopies} does not cover them. Thread-safe.
-     */
-    boolean hasSeenDisksRebuilt() {
-        return hasSeenDisksRebuilt;
     }
 
     /** Withdraws the report of a bookie that may have missed entries, until an audit that begins later has ended. */
@@ -147,8 +138,7 @@ final class ReplicationAudit {
                 bookKeeper.readExistingMetadata(List.copyOf(Sets.difference(ledgerIds, stableLedgerIds)))) {
             var ensembles = metadata.getAllEnsembles().values();
             int ackQuorum = metadata.getAckQuorumSize();
-            boolean isMisplaced = topology.namesReplacedBookie(metadata)
-                    || !topology.findExposedZones(metadata).isEmpty()
+            boolean isMisplaced = !topology.findExposedZones(metadata).isEmpty()
                     || ensembles.stream()
                             .anyMatch(ensemble -> topology.isMisplaced(ensemble, ackQuorum)
                                     || (isAutoRecoveryStopped
@@ -182,19 +172,15 @@ final class ReplicationAudit {
         }
         Set<Long> ledgerIds = selectNeededLedgers(Iterables.concat(findings.misplaced(), findings.incomplete()));
         Set<String> exposedZones = new TreeSet<>();
-        List<LedgerMetadata> misplaced = findings.misplaced().stream()
+        findings.misplaced().stream()
                 .filter(metadata -> ledgerIds.contains(metadata.getLedgerId()))
-                .toList();
-        misplaced.forEach(metadata -> exposedZones.addAll(findings.topology().findExposedZones(metadata)));
+                .forEach(metadata -> exposedZones.addAll(findings.topology().findExposedZones(metadata)));
         membership.reportUnderReplicatedLedgers(
                 bookieId.getId(),
                 ledgerIds.size(),
                 Lists.transform(findings.incomplete(), LedgerMetadata::getLedgerId),
                 exposedZones);
         isFullyReplicated = ledgerIds.isEmpty();
-        if (misplaced.stream().noneMatch(findings.topology()::namesReplacedBookie)) {
-            hasSeenDisksRebuilt = true;
-        }
         hasAllCopies = findings.incomplete().stream().noneMatch(metadata -> ledgerIds.contains(metadata.getLedgerId()));
     }
 

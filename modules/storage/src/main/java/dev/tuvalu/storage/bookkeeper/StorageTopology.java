@@ -74,13 +74,6 @@ record StorageTopology(
         return replaced.contains(bookie) && !machines.containsKey(bookie);
     }
 
-    /** Returns whether the ledger has a copy on a replaced disk, even if the registration of that disk's bookie has yet to expire. */
-    boolean namesReplacedBookie(LedgerMetadata metadata) {
-        return metadata.getAllEnsembles().values().stream()
-                .flatMap(List::stream)
-                .anyMatch(replaced::contains);
-    }
-
     /**
      * Returns whether two copies share a machine, one is on a bookie that is not even reported as missing, or a relocation
      * is possible.

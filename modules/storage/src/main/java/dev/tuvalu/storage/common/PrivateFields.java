@@ -1,10 +1,6 @@
 package dev.tuvalu.storage.common;
 
-import com.google.common.base.Throwables;
-import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
 import org.apache.commons.lang3.reflect.FieldUtils;
-import org.apache.commons.lang3.reflect.MethodUtils;
 
 /** Accesses state that BookKeeper and ZooKeeper do not expose. The process tests fail if an upgrade renames a field. */
 public final class PrivateFields {
@@ -15,16 +11,6 @@ public final class PrivateFields {
             FieldUtils.writeField(owner, name, value, /* forceAccess= */ true);
         } catch (IllegalAccessException e) {
             throw new LinkageError(owner.getClass().getName() + " has no writable field " + name, e);
-        }
-    }
-
-    public static void invokeMethod(Object owner, String name, Object... arguments) throws IOException {
-        try {
-            MethodUtils.invokeMethod(owner, /* forceAccess= */ true, name, arguments);
-        } catch (InvocationTargetException e) {
-            throw new IOException(name + " failed: " + Throwables.getRootCause(e), e);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError(owner.getClass().getName() + " has no accessible method " + name, e);
         }
     }
 

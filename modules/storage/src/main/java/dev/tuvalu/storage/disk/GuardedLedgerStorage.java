@@ -2,11 +2,9 @@ package dev.tuvalu.storage.disk;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tuvalu.storage.common.PrivateFields;
 import dev.tuvalu.storage.proto.StorageStop;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +15,6 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
-import org.apache.bookkeeper.bookie.CheckpointSource.Checkpoint;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.storage.EntryLogger;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
@@ -61,13 +58,10 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
     /** No ledger has this entry. The response is "no such entry" if the disk was current at every start. */
     public static final long CURRENT_DISK_ENTRY_ID = Long.MAX_VALUE - 1;
 
-    /** The milliseconds after which a file is closed; see {@link ExpiringLogMetadata}. */
-    public static final String ROLLOVER_INTERVAL_PROPERTY = "tuvaluRolloverIntervalMillis";
+    /** The age in milliseconds from which an entry log is compacted as soon as it has an entry of a deleted ledger. */
+    public static final String MAX_GARBAGE_AGE_PROPERTY = "tuvaluMaxGarbageAgeMillis";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(GuardedLedgerStorage.class);
-
-    /** A flush then copies the entries that the journal has not yet fsynced. */
-    private static final Duration JOURNAL_SYNC_TIMEOUT = Duration.ofSeconds(1);
 
     public interface StopListener {
         /** Runs once every acknowledged entry is flushed, and the bookie accepts no further one. */
@@ -262,44 +256,21 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
             throws IOException {
         unverifiedLogger.close();
         entryLogger = new VerifyingEntryLogger(configuration, ledgerDirectories, allocator, this);
-        return new SingleDirectoryDbLedgerStorage(
+        return super.newSingleDirectoryDbLedgerStorage(
                 configuration,
                 ledgerManager,
                 ledgerDirectories,
                 indexDirectories,
                 entryLogger,
                 stats,
-                allocator,
                 writeCacheBytes,
                 readCacheBytes,
                 readAheadCount,
-                readAheadBytes) {
-            // BookKeeper would leave the entries of a failed flush in memory, and move the journal's mark past them.
-            @Override
-            public void checkpoint(Checkpoint checkpoint) throws IOException {
-                flushMutex.lock();
-                try {
-                    if (!writeCacheBeingFlushed.isEmpty()) {
-                        // A checkpoint swaps the two caches first.
-                        PrivateFields.invokeMethod(this, "swapWriteCache");
-                        super.checkpoint(Checkpoint.MAX);
-                    }
-                    // The retry has recorded a later checkpoint, for which BookKeeper would skip this one.
-                    super.checkpoint(Checkpoint.MAX);
-                } finally {
-                    flushMutex.unlock();
-                }
-            }
-        };
-    }
-
-    /** Lets the index refer to the files of the started journal; see {@link JournalLinks}. */
-    public void linkJournal(JournalSync journal) {
-        requireNonNull(entryLogger).setJournalSync(() -> journal.syncJournal(JOURNAL_SYNC_TIMEOUT));
+                readAheadBytes);
     }
 
     /** Closes the open entry log, which makes it eligible for deletion and compaction. */
-    public void rollEntryLog() throws IOException {
+    public void rollEntryLog() throws Exception {
         requireNonNull(entryLogger).rollEntryLog();
     }
 

@@ -1,8 +1,5 @@
 package dev.tuvalu.storage.disk;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -10,9 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.Journal;
 import org.apache.bookkeeper.bookie.LogMark;
 import org.slf4j.Logger;
@@ -21,16 +17,21 @@ import org.slf4j.LoggerFactory;
 /**
  * Removes the records that a power loss has torn from the journal of a stopped bookie. BookKeeper replays records
  * without a check, and a torn entry that no node has intact would block its ledger's recovery.
+ *
+ * <p>A journal file is a 512-byte header and records of an int32 size and a body. A size of 0 ends it, and {@link
+ * #PADDING_MARKER} precedes the size of a record that is skipped.
  */
 public final class JournalRepair {
     private static final Logger LOGGER = LoggerFactory.getLogger(JournalRepair.class);
+    private static final int HEADER_BYTES = 512;
+    private static final int PADDING_MARKER = -0x100;
+    private static final int FENCE_RECORD_BYTES = 2 * Long.BYTES;
 
     /** A record that fails its check, or with {@code sizeBytes} 0, the position from which a file cannot be parsed. */
     private record Damage(Path file, int position, int sizeBytes) {}
 
     private final Path markFile;
     private final List<Damage> damages = new ArrayList<>();
-    private final Map<Path, Integer> endPositions = new HashMap<>();
     private boolean hasDataAfterDamage;
     private boolean lacksMarkedFile;
 
@@ -48,29 +49,10 @@ public final class JournalRepair {
             if (lacksMarkedFile || fileId >= mark.getLogFileId()) {
                 long markedPosition = fileId == mark.getLogFileId() ? mark.getLogFileOffset() : 0;
                 scanFile(
-                        JournalRecord.getFile(journalDirectory, fileId),
-                        Math.toIntExact(Math.max(JournalRecord.FILE_HEADER_BYTES, markedPosition)));
+                        journalDirectory.resolve(Long.toHexString(fileId) + ".txn"),
+                        Math.toIntExact(Math.max(HEADER_BYTES, markedPosition)));
             }
         }
-    }
-
-    /** Returns an upper bound of the bytes that a start writes for the journal in {@code journalDirectory}. */
-    public static long measureRecordBytes(Path journalDirectory) throws IOException {
-        ByteBuffer block = ByteBuffer.allocate(1 << 20);
-        long totalBytes = 0;
-        for (long fileId : Journal.listJournalIds(journalDirectory.toFile(), null)) {
-            // A mapping of the preallocated zeros would fault on a full tmpfs.
-            try (FileChannel channel = FileChannel.open(JournalRecord.getFile(journalDirectory, fileId))) {
-                long endPosition = channel.size();
-                while (endPosition > block.capacity()
-                        && channel.read(block.clear(), endPosition - block.capacity()) > 0
-                        && MappedFile.hasOnlyZeros(block.flip())) {
-                    endPosition -= block.capacity();
-                }
-                totalBytes += endPosition;
-            }
-        }
-        return totalBytes;
     }
 
     /**
@@ -89,15 +71,6 @@ public final class JournalRepair {
         if (lacksMarkedFile) {
             Files.delete(markFile);
         }
-        if (hasDataAfterDamage) {
-            // The index may refer to that data through the file's other name, which must keep it.
-            for (Path file : damages.stream().map(Damage::file).distinct().toList()) {
-                long sizeBytes = requireNonNull(endPositions.get(file));
-                DurableFiles.replaceFile(
-                        file,
-                        copy -> MoreFiles.asByteSource(file).slice(0, sizeBytes).copyTo(MoreFiles.asByteSink(copy)));
-            }
-        }
         for (Damage damage : damages) {
             LOGGER.warn("Discarding a torn journal record: file={}, position={}", damage.file(), damage.position());
             try (FileChannel channel = FileChannel.open(damage.file(), StandardOpenOption.WRITE)) {
@@ -105,38 +78,57 @@ public final class JournalRepair {
                     channel.truncate(damage.position());
                 } else {
                     ByteBuffer padding = ByteBuffer.allocate(2 * Integer.BYTES)
-                            .putInt(JournalRecord.PADDING_MARKER)
+                            .putInt(PADDING_MARKER)
                             .putInt(damage.sizeBytes() - Integer.BYTES);
                     channel.write(padding.flip(), damage.position());
                 }
                 channel.force(true);
             }
         }
-        // A scan of a linked file would take the preallocated zeros for damage.
-        for (Map.Entry<Path, Integer> end : endPositions.entrySet()) {
-            try (FileChannel channel = FileChannel.open(end.getKey(), StandardOpenOption.WRITE)) {
-                channel.truncate(end.getValue());
-            }
-        }
     }
 
     private void scanFile(Path path, int firstPosition) throws IOException {
         try (MappedFile file = MappedFile.mapFile(path)) {
+            ByteBuffer content = file.content();
             int position = firstPosition;
-            for (JournalRecord record; (record = JournalRecord.readRecord(file, position)) != null; ) {
-                if (!record.isPadding() && record.isIntact()) {
-                    hasDataAfterDamage |= !damages.isEmpty();
-                } else if (!record.isPadding()) {
-                    damages.add(new Damage(path, position, record.body().limit()));
+            int unparsedPosition = position;
+            while (file.hasBytes(position, 2 * Integer.BYTES)) {
+                boolean isPadding = content.getInt(position) == PADDING_MARKER;
+                int bodyPosition = position + (isPadding ? 2 : 1) * Integer.BYTES;
+                int sizeBytes = content.getInt(bodyPosition - Integer.BYTES);
+                if (!file.hasBytes(bodyPosition, sizeBytes) || (!isPadding && sizeBytes < FENCE_RECORD_BYTES)) {
+                    unparsedPosition = bodyPosition;
+                    break;
                 }
-                position = record.getEndPosition();
+                if (!isPadding && isIntact(content.slice(bodyPosition, sizeBytes))) {
+                    hasDataAfterDamage |= !damages.isEmpty();
+                } else if (!isPadding) {
+                    damages.add(new Damage(path, position, sizeBytes));
+                }
+                position = bodyPosition + sizeBytes;
+                unparsedPosition = content.limit();
             }
-            endPositions.put(path, position);
             if (!file.hasOnlyZerosFrom(position)) {
                 damages.add(new Damage(path, position, 0));
-                hasDataAfterDamage |= file.hasBytes(position, 2 * Integer.BYTES)
-                        && !file.hasOnlyZerosFrom(JournalRecord.findBodyPosition(file, position));
+                hasDataAfterDamage |= !file.hasOnlyZerosFrom(unparsedPosition);
             }
         }
+    }
+
+    /** A fence and a ledger's key have no checksum. The key is the same for every ledger. */
+    private static boolean isIntact(ByteBuffer record) {
+        long entryId = record.getLong(StoredEntries.ENTRY_ID_OFFSET);
+        if (entryId == BookieImpl.METAENTRY_ID_FENCE_KEY) {
+            return record.limit() == FENCE_RECORD_BYTES;
+        }
+        if (entryId == BookieImpl.METAENTRY_ID_LEDGER_KEY) {
+            byte[] key = StoredEntries.createLedgerKey();
+            return record.position(FENCE_RECORD_BYTES)
+                    .equals(ByteBuffer.allocate(Integer.BYTES + key.length)
+                            .putInt(key.length)
+                            .put(key)
+                            .flip());
+        }
+        return StoredEntries.isIntact(record);
     }
 }

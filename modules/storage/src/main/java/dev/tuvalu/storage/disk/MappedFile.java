@@ -26,13 +26,12 @@ record MappedFile(Arena arena, ByteBuffer content) implements AutoCloseable {
 
     /** Both services preallocate their logs, so zeros are what follows the last write. */
     boolean hasOnlyZerosFrom(int position) {
-        return position >= content.limit() || hasOnlyZeros(content.slice(position, content.limit() - position));
-    }
-
-    static boolean hasOnlyZeros(ByteBuffer bytes) {
-        // Each byte equals its predecessor.
-        int pairCount = bytes.limit() - 1;
-        return pairCount < 0 || (bytes.get(0) == 0 && bytes.slice(0, pairCount).equals(bytes.slice(1, pairCount)));
+        for (int index = position; index < content.limit(); index++) {
+            if (content.get(index) != 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     @Override

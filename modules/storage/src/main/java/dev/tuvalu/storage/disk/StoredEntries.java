@@ -18,8 +18,8 @@ public final class StoredEntries {
     public static final int LAST_CONFIRMED_OFFSET = 16;
     public static final int LEDGER_BYTES_OFFSET = 24;
 
-    static final int CHECKSUM_OFFSET = 32;
-    static final int PAYLOAD_OFFSET = 36;
+    private static final int CHECKSUM_OFFSET = 32;
+    private static final int PAYLOAD_OFFSET = 36;
 
     private StoredEntries() {}
 

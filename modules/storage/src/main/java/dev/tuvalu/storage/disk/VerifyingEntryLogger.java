@@ -1,11 +1,16 @@
 package dev.tuvalu.storage.disk;
 
-import com.google.common.base.Stopwatch;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.tuvalu.storage.common.PrivateFields;
+import dev.tuvalu.storage.common.ServerSettings;
+import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,23 +18,23 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
 import org.apache.bookkeeper.bookie.AbstractLogCompactor;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.DefaultEntryLogger;
 import org.apache.bookkeeper.bookie.EntryLogMetadata;
+import org.apache.bookkeeper.bookie.Journal;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
-import org.apache.bookkeeper.bookie.LogMark;
 import org.apache.bookkeeper.bookie.storage.CompactionEntryLog;
 import org.apache.bookkeeper.bookie.storage.EntryLogScanner;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.commons.lang3.reflect.MethodUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** BookKeeper's entry logs and the {@link JournalLinks}, from which no entry is read or compacted unless it matches its checksum. */
+/** BookKeeper's entry logs, from which no entry is read or compacted unless it matches its checksum. */
 final class VerifyingEntryLogger extends DefaultEntryLogger {
     /** The ledger storage that owns the entry logs. */
     interface Owner {
@@ -41,88 +46,68 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(VerifyingEntryLogger.class);
+    private static final int HEADER_BYTES = 1024;
+
+    /** The IDs of the records that end a complete file and list its ledgers. They have no checksum. */
+    private static final long TRAILER_LEDGER_ID = -1;
+
+    private static final long TRAILER_ENTRY_ID = -2;
 
     /** Names the file that all ledgers share. */
     private static final long UNASSIGNED_LEDGER_ID = -1;
 
-    private static final String LAST_LOG_ID_FIELD = "preallocatedLogId";
-
-    private final EntryLogFiles files;
-    private final JournalLinks journalLinks;
-    private final ByteBufAllocator allocator;
+    private final Path directory;
     private final Owner owner;
     private final LedgerDirsManager directories;
-    private final Duration rolloverInterval;
+    private final Duration maxGarbageAge;
+    private final File journalDirectory;
     private final SpaceReclaimer reclaimer = new SpaceReclaimer(Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("space-reclaimer").daemon().factory()));
 
     VerifyingEntryLogger(
             ServerConfiguration configuration, LedgerDirsManager directories, ByteBufAllocator allocator, Owner owner)
             throws IOException {
-        super(configuration, directories, null, NullStatsLogger.INSTANCE, allocator);
-        this.files = new EntryLogFiles(directories.getAllLedgerDirs().getFirst().toPath());
-        this.journalLinks = new JournalLinks(
-                BookieImpl.getCurrentDirectory(configuration.getJournalDirs()[0])
-                        .toPath(),
-                files,
-                this::generateLogId);
-        this.allocator = allocator;
+        super(configuration, directories, null, NullStatsLogger.INSTANCE, new BoundedAllocator(allocator));
+        this.directory = directories.getAllLedgerDirs().getFirst().toPath();
+        this.journalDirectory = BookieImpl.getCurrentDirectory(configuration.getJournalDirs()[0]);
         this.owner = owner;
         this.directories = directories;
-        this.rolloverInterval = Duration.ofMillis(
-                configuration.getLong(GuardedLedgerStorage.ROLLOVER_INTERVAL_PROPERTY, Long.MAX_VALUE));
-    }
-
-    /** See {@link JournalLinks#setJournalSync}. */
-    void setJournalSync(Supplier<LogMark> journalSync) {
-        journalLinks.setJournalSync(journalSync);
-    }
-
-    /** Takes an ID from the sequence of BookKeeper's own files. */
-    private long generateLogId() {
-        Object logAllocator = PrivateFields.readField(this, "entryLoggerAllocator", Object.class);
-        synchronized (logAllocator) {
-            long logId = (PrivateFields.readField(logAllocator, LAST_LOG_ID_FIELD, Long.class) + 1) & Integer.MAX_VALUE;
-            PrivateFields.writeField(logAllocator, LAST_LOG_ID_FIELD, logId);
-            return logId;
-        }
-    }
-
-    @Override
-    public long addEntry(long ledgerId, ByteBuf entry) throws IOException {
-        Long location = journalLinks.takeLocation(entry.nioBuffer());
-        return location != null ? location : super.addEntry(ledgerId, entry);
+        this.maxGarbageAge =
+                Duration.ofMillis(configuration.getLong(GuardedLedgerStorage.MAX_GARBAGE_AGE_PROPERTY, Long.MAX_VALUE));
     }
 
     /** Synchronized, because a concurrent call would return before the files that the first has taken are durable. */
     @Override
     public synchronized void flush() throws IOException {
         super.flush();
-        journalLinks.syncFiles();
+        reclaimJournalFiles();
     }
 
-    @Override
-    public Set<Long> getFlushedLogIds() {
-        return journalLinks.selectClosedLogIds(super.getFlushedLogIds());
+    /** A flush precedes each deletion of journal files, so this frees those of the previous one. */
+    private void reclaimJournalFiles() {
+        reclaimer.reclaimDeletedFiles();
+        for (long fileId : Journal.listJournalIds(journalDirectory, null)) {
+            reclaimer.retainFile(journalDirectory.toPath().resolve(Long.toHexString(fileId) + ".txn"));
+        }
     }
 
     @Override
     public boolean removeEntryLog(long entryLogId) {
-        reclaimer.retainFile(files.getFile(entryLogId));
+        reclaimer.retainFile(getLogFile(entryLogId));
         boolean isRemoved = super.removeEntryLog(entryLogId);
-        if (isRemoved) {
-            journalLinks.forgetLog(entryLogId);
-        }
         reclaimer.reclaimDeletedFiles();
         return isRemoved;
     }
 
     /** Closes the open file, and starts another. */
-    synchronized void rollEntryLog() throws IOException {
+    synchronized void rollEntryLog() throws Exception {
         // Fails on a full disk, before the open file has received its trailer.
         directories.getWritableLedgerDirsForNewLog();
-        PrivateFields.invokeMethod(
-                PrivateFields.readField(this, "entryLogManager", Object.class), "createNewLog", UNASSIGNED_LEDGER_ID);
+        MethodUtils.invokeMethod(
+                PrivateFields.readField(this, "entryLogManager", Object.class),
+                /* forceAccess= */ true,
+                "createNewLog",
+                UNASSIGNED_LEDGER_ID);
         flush();
     }
 
@@ -130,17 +115,24 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
     public EntryLogMetadata getEntryLogMetadata(long entryLogId, AbstractLogCompactor.Throttler throttler)
             throws IOException {
         Duration age = Duration.between(
-                Files.getLastModifiedTime(files.getFile(entryLogId)).toInstant(), Instant.now());
+                Files.getLastModifiedTime(getLogFile(entryLogId)).toInstant(), Instant.now());
         return new ExpiringLogMetadata(
-                super.getEntryLogMetadata(entryLogId, throttler),
-                age.abs(),
-                rolloverInterval,
-                Stopwatch.createStarted());
+                super.getEntryLogMetadata(entryLogId, throttler), maxGarbageAge.minus(age.abs()));
     }
 
     @Override
     public ByteBuf readEntry(long ledgerId, long entryId, long location) throws IOException {
-        return files.readEntry(ledgerId, entryId, location, allocator);
+        ByteBuf entry;
+        try {
+            entry = super.readEntry(ledgerId, entryId, location);
+        } catch (IllegalArgumentException e) {
+            throw new IOException("Entry %d of ledger %d has a corrupt size".formatted(entryId, ledgerId), e);
+        }
+        if (!StoredEntries.isIntact(entry.nioBuffer())) {
+            entry.release();
+            throw new IOException("Entry %d of ledger %d fails its checksum".formatted(entryId, ledgerId));
+        }
+        return entry;
     }
 
     /**
@@ -149,23 +141,23 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
      */
     @Override
     public void scanEntryLog(long entryLogId, EntryLogScanner scanner) throws IOException {
-        try (MappedFile file = MappedFile.mapFile(files.getFile(entryLogId))) {
-            boolean isJournal = JournalRecord.isJournalFile(files.getFile(entryLogId));
-            int position = isJournal ? JournalRecord.FILE_HEADER_BYTES : EntryLogFiles.HEADER_BYTES;
-            while (position < file.content().limit()) {
-                JournalRecord record = JournalRecord.readRecord(file, position);
-                if (record != null && EntryLogFiles.isTrailer(record)) {
+        try (MappedFile file = MappedFile.mapFile(getLogFile(entryLogId))) {
+            for (int position = HEADER_BYTES; position < file.content().limit(); ) {
+                ByteBuffer entry = sliceRecord(file, position);
+                if (entry != null
+                        && entry.getLong(0) == TRAILER_LEDGER_ID
+                        && entry.getLong(StoredEntries.ENTRY_ID_OFFSET) == TRAILER_ENTRY_ID) {
                     return;
                 }
-                if (record == null || !record.isIntact()) {
+                if (entry == null || !StoredEntries.isIntact(entry)) {
                     owner.handleDamage();
                     position = findIndexedRecord(entryLogId, file, position + 1);
                     continue;
                 }
-                if (record.isEntry() && scanner.accept(record.body().getLong(0))) {
-                    scanner.process(record.body().getLong(0), position, Unpooled.wrappedBuffer(record.body()));
+                if (scanner.accept(entry.getLong(0))) {
+                    scanner.process(entry.getLong(0), position, Unpooled.wrappedBuffer(entry));
                 }
-                position = record.getEndPosition();
+                position += Integer.BYTES + entry.limit();
             }
         }
     }
@@ -180,7 +172,6 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
      */
     @Override
     public Collection<CompactionEntryLog> incompleteCompactionLogs() {
-        Path directory = files.directory();
         try (DirectoryStream<Path> outputs = Files.newDirectoryStream(directory, "*.log.*.compacted")) {
             for (Path output : outputs) {
                 String name = output.getFileName().toString();
@@ -196,18 +187,63 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
         return List.of();
     }
 
+    private Path getLogFile(long entryLogId) {
+        return directory.resolve(Long.toHexString(entryLogId) + ".log");
+    }
+
     /** Returns the file's size if there is none. A checksum would not do, because a payload can imitate a record. */
     private int findIndexedRecord(long entryLogId, MappedFile file, int firstPosition) throws IOException {
         for (int position = firstPosition; position < file.content().limit(); position++) {
-            JournalRecord record = JournalRecord.readRecord(file, position);
-            if (record != null
-                    && record.isEntry()
-                    && record.body().getLong(0) >= 0
-                    && owner.getLocation(record.body().getLong(0), record.body().getLong(StoredEntries.ENTRY_ID_OFFSET))
-                            == EntryLogFiles.createLocation(entryLogId, record.bodyPosition())) {
+            ByteBuffer entry = sliceRecord(file, position);
+            if (entry != null
+                    && entry.getLong(0) >= 0
+                    && owner.getLocation(entry.getLong(0), entry.getLong(StoredEntries.ENTRY_ID_OFFSET))
+                            == (entryLogId << Integer.SIZE) + position + Integer.BYTES) {
                 return position;
             }
         }
         return file.content().limit();
+    }
+
+    /** Returns null if the size at {@code position} is impossible. */
+    private static @Nullable ByteBuffer sliceRecord(MappedFile file, int position) {
+        int sizeBytes = file.hasBytes(position, Integer.BYTES) ? file.content().getInt(position) : 0;
+        return sizeBytes >= 2 * Long.BYTES && file.hasBytes(position + Integer.BYTES, sizeBytes)
+                ? file.content().slice(position + Integer.BYTES, sizeBytes)
+                : null;
+    }
+
+    /** BookKeeper allocates whatever size a record states, so a corrupt one would exhaust the memory. */
+    private static final class BoundedAllocator extends AbstractByteBufAllocator {
+        private final ByteBufAllocator delegate;
+
+        BoundedAllocator(ByteBufAllocator delegate) {
+            super(/* preferDirect= */ true);
+            this.delegate = delegate;
+        }
+
+        @Override
+        public ByteBuf buffer(int initialCapacity, int maxCapacity) {
+            checkArgument(
+                    initialCapacity <= ServerSettings.MAX_FRAME_BYTES,
+                    "sizeBytes=%s exceeds the largest entry",
+                    initialCapacity);
+            return delegate.buffer(initialCapacity, maxCapacity);
+        }
+
+        @Override
+        public boolean isDirectBufferPooled() {
+            return delegate.isDirectBufferPooled();
+        }
+
+        @Override
+        protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
+            return delegate.heapBuffer(initialCapacity, maxCapacity);
+        }
+
+        @Override
+        protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
+            return delegate.directBuffer(initialCapacity, maxCapacity);
+        }
     }
 }

@@ -25,7 +25,6 @@ import javax.security.sasl.SaslException;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.DataNode;
-import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -263,10 +262,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
      */
     long identifyCluster() {
         if (guard.hasServed() || getRecordedCounter(getMyId()) > 0) {
-            // A leader's snapshot replaces the tree at any time. The new one lists no znode until it has all of them.
-            DataTree tree = database.getDataTree();
-            listTopLevelNames(tree).stream()
-                    .map(name -> tree.getNode("/" + name))
+            listTopLevelNames().stream()
+                    .map(name -> database.getNode("/" + name))
                     .filter(znode -> znode != null && znode.stat.getCzxid() > 0)
                     .min(Comparator.comparingLong(znode -> znode.stat.getCzxid()))
                     .ifPresent(znode -> clusterCreationMillis = znode.stat.getCtime());
@@ -274,9 +271,9 @@ final class GuardedQuorumPeer extends QuorumPeer {
         return clusterCreationMillis;
     }
 
-    private static List<String> listTopLevelNames(DataTree tree) {
+    private List<String> listTopLevelNames() {
         try {
-            return tree.getChildren("/", null, null);
+            return database.getChildren("/", null, null);
         } catch (KeeperException.NoNodeException _) {
             return List.of();
         }

@@ -192,13 +192,10 @@ class VerifyingEntryLoggerTest {
     }
 
     static ByteBuf createEntry(int entryId) throws Exception {
-        return createEntry(LEDGER_ID, entryId, TestLedgers.createEntry(entryId).toByteArray());
-    }
-
-    static ByteBuf createEntry(long ledgerId, long entryId, byte[] payload) throws Exception {
+        ByteBuf payload =
+                Unpooled.wrappedBuffer(TestLedgers.createEntry(entryId).toByteArray());
         return ByteBufList.coalesce((ByteBufList) DigestManager.instantiate(
-                        ledgerId, new byte[0], DigestType.CRC32C, UnpooledByteBufAllocator.DEFAULT, false)
-                .computeDigestAndPackageForSending(
-                        entryId, entryId - 1, 0, Unpooled.wrappedBuffer(payload), new byte[0], 0));
+                        LEDGER_ID, new byte[0], DigestType.CRC32C, UnpooledByteBufAllocator.DEFAULT, false)
+                .computeDigestAndPackageForSending(entryId, entryId - 1, 0, payload, new byte[0], 0));
     }
 }

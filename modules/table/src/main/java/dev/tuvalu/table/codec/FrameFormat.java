@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
 
 /** The frame around each format: an int8 format version, the payload, and the int32 CRC32C of both. */
 public enum FrameFormat {
-    ROW_COLUMN("step row column", 4),
+    ROW_COLUMN("step row column", 3),
     OPTIMIZER_COLUMN("step optimizer column", 3),
     SEGMENT("table segment", 2);
 

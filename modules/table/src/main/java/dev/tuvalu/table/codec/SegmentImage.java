@@ -82,8 +82,7 @@ public record SegmentImage(
         SEGMENT.checkField("segment count", input.getShort(), layout.segmentCount());
         SEGMENT.checkRange("segment number", number, layout.segmentCount() - 1);
         SEGMENT.checkField("dimension", input.getShort(), layout.dimension());
-        int featureCount = input.get();
-        SEGMENT.checkRange("feature count", featureCount, layout.featureCount());
+        SEGMENT.checkField("feature count", input.get(), layout.featureCount());
         RowFormat format = RowFormat.createFormat(layout.dimension(), input.get() != 0);
         if (layout.hasOptimizerState() && !format.hasOptimizerState()) {
             throw SEGMENT.createFailure("segment %d has no optimizer state, which a trainer requires", number);
@@ -97,7 +96,7 @@ public record SegmentImage(
         for (int offset = input.position() + format.featureOffset();
                 offset < input.limit();
                 offset += format.rowBytes()) {
-            SEGMENT.checkRange("feature marker", input.get(offset), featureCount);
+            SEGMENT.checkRange("feature marker", input.get(offset), layout.featureCount());
         }
         return new SegmentImage(version, number, limit, format, MemorySegment.ofBuffer(input), skipRecords);
     }

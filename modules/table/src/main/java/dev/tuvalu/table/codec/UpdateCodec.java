@@ -7,14 +7,7 @@ package dev.tuvalu.table.codec;
 public sealed interface UpdateCodec permits TwoBitUpdateCodec, WordUpdateCodec {
     /** Creates the codec of 2, 4, 8 or 16 {@code bits} per embedding weight. */
     static UpdateCodec createCodec(int dimension, int bits) {
-        return createCodec(dimension, bits, /* packsLastWord= */ true);
-    }
-
-    /** Row columns before format version 4 lack {@code packsLastWord}. */
-    static UpdateCodec createCodec(int dimension, int bits, boolean packsLastWord) {
-        return bits == TwoBitUpdateCodec.BITS
-                ? new TwoBitUpdateCodec(dimension)
-                : new WordUpdateCodec(dimension, bits, packsLastWord);
+        return bits == TwoBitUpdateCodec.BITS ? new TwoBitUpdateCodec(dimension) : new WordUpdateCodec(dimension, bits);
     }
 
     int dimension();
@@ -24,7 +17,7 @@ public sealed interface UpdateCodec permits TwoBitUpdateCodec, WordUpdateCodec {
     int getUpdateBytes();
 
     /**
-     * Quantizes an update of {@code weights} and writes it at {@code offset}. May overwrite 6 further bytes. Returns false
+     * Quantizes an update of {@code weights} and writes it at {@code offset}. May overwrite 4 further bytes. Returns false
      * if the codes cannot represent the update within the weights' range; the output is then invalid.
      */
     boolean writeUpdate(UpdateRounder rounder, short[] weights, float[] update, byte[] output, int offset);

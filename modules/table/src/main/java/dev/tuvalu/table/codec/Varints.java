@@ -14,8 +14,8 @@ public final class Varints {
 
     private Varints() {}
 
-    /** Writes a value of up to 35 bits and returns the offset after it. */
-    public static int writeVarint(byte[] output, int offset, long value) {
+    /** Writes a value and returns the offset after it. */
+    public static int writeVarint(byte[] output, int offset, int value) {
         long groups = Long.expand(value, VALUE_BITS);
         int lastIndex = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups | 1)) >>> 3;
         Bytes.putLong(output, offset, groups | (CONTINUATION_BITS & ((1L << (lastIndex * Byte.SIZE)) - 1)));

@@ -19,18 +19,15 @@ import jdk.incubator.vector.ShortVector;
  * </pre>
  *
  * <p>Within a code word, weight {@code i} is at bit {@code 16 * (i % 4) + bits * (i / 4)}. One shift and one mask thus
- * align four codes with four 16-bit weights. Codes beyond the dimension stand for no change. From format version 4 on, the last word
- * omits the bits of its groups beyond the dimension.
+ * align four codes with four 16-bit weights. Codes beyond the dimension stand for no change.
  */
-record WordUpdateCodec(int dimension, int bits, boolean packsLastWord) implements UpdateCodec {
+record WordUpdateCodec(int dimension, int bits) implements UpdateCodec {
     private static final int CODES_OFFSET = Byte.BYTES + Short.BYTES;
     private static final int GROUP_WEIGHTS = 4;
-    private static final long LOWEST_LANE_BITS = 0x0001_0001_0001_0001L;
 
     @Override
     public int getUpdateBytes() {
-        int codeBytes = countCodeBits() / Byte.SIZE;
-        return CODES_OFFSET + (packsLastWord ? codeBytes : Math.ceilDiv(codeBytes, Long.BYTES) * Long.BYTES);
+        return CODES_OFFSET + Math.ceilDiv(dimension * bits, Long.SIZE) * Long.BYTES;
     }
 
     @Override
@@ -49,8 +46,7 @@ record WordUpdateCodec(int dimension, int bits, boolean packsLastWord) implement
                 codes |= packLevels(levels, index) << Byte.SIZE;
                 index += SHORTS.length();
             }
-            int word = (wordOffset - offset - CODES_OFFSET) / Long.BYTES;
-            Bytes.putLong(output, wordOffset, isPacked(word) ? Long.compress(codes, getPackingMask()) : codes);
+            Bytes.putLong(output, wordOffset, codes);
         }
         return true;
     }
@@ -71,11 +67,9 @@ record WordUpdateCodec(int dimension, int bits, boolean packsLastWord) implement
                     .add(ShortVector.fromMemorySegment(SHORTS, NativeMemory.ADDRESS_SPACE, address, LITTLE_ENDIAN))
                     .intoMemorySegment(NativeMemory.ADDRESS_SPACE, address, LITTLE_ENDIAN);
         }
-        for (long codes = 0; index != dimension; index++, codes >>>= Short.SIZE) {
-            if ((index & (GROUP_WEIGHTS - 1)) == 0) {
-                codes = readGroup(input, offset, index);
-            }
-            RowFormat.addToWeight(weightsAddress, index, (((int) codes & getCodeMask()) - getZeroCode()) * scale);
+        for (; index < dimension; index++) {
+            int code = (int) (readGroup(input, offset, index) >>> (index % GROUP_WEIGHTS * Short.SIZE)) & getCodeMask();
+            RowFormat.addToWeight(weightsAddress, index, (code - getZeroCode()) * scale);
         }
         RowFormat.addToWeight(weightsAddress, dimension, Bytes.getShort(input, offset + Byte.BYTES));
     }
@@ -93,21 +87,7 @@ record WordUpdateCodec(int dimension, int bits, boolean packsLastWord) implement
     private long readGroup(byte[] input, int offset, int index) {
         int bitOffset = (index & -GROUP_WEIGHTS) * bits;
         long codes = Bytes.getLong(input, offset + CODES_OFFSET + (bitOffset >>> 6) * Long.BYTES);
-        return (isPacked(bitOffset >>> 6) ? Long.expand(codes, getPackingMask()) : codes)
-                >>> ((bitOffset & (Long.SIZE - 1)) >>> 2);
-    }
-
-    /** Counts the bits of the groups that have a weight. */
-    private int countCodeBits() {
-        return ((dimension + GROUP_WEIGHTS - 1) & -GROUP_WEIGHTS) * bits;
-    }
-
-    private boolean isPacked(int word) {
-        return packsLastWord && word == countCodeBits() >>> 6;
-    }
-
-    private long getPackingMask() {
-        return ((1L << ((countCodeBits() & (Long.SIZE - 1)) >>> 2)) - 1) * LOWEST_LANE_BITS;
+        return codes >>> ((bitOffset & (Long.SIZE - 1)) >>> 2);
     }
 
     private short getZeroCode() {

@@ -9,7 +9,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 
 /** The disk that all tables of one node share, with the threads that wait for it. Thread-safe. */
 public final class DormantDisk {
@@ -122,12 +121,7 @@ public final class DormantDisk {
 
     /** Performs one or more reads that need the disk, and then runs {@code onFinished} on a thread of the disk. */
     public void readRows(List<DormantRead> reads, Runnable onFinished) {
-        readRows(reads, () -> false, onFinished);
-    }
-
-    /** The same, but the remaining reads stay incomplete once {@code isAbandoned} returns true. */
-    public void readRows(List<DormantRead> reads, BooleanSupplier isAbandoned, Runnable onFinished) {
-        var batch = new ReadBatch(reads, isAbandoned, onFinished);
+        var batch = new ReadBatch(reads, onFinished);
         for (int task = Math.min(MAX_TASKS_PER_BATCH, Math.ceilDiv(reads.size(), READS_PER_TASK)); task > 0; task--) {
             threads.reads().execute(batch);
         }
@@ -185,15 +179,13 @@ public final class DormantDisk {
     private final class ReadBatch implements Runnable {
         private final ReadAdmission.Ticket ticket;
         private final List<DormantRead> reads;
-        private final BooleanSupplier isAbandoned;
         private final Runnable onFinished;
         private final AtomicInteger nextIndex = new AtomicInteger();
         private final AtomicInteger remainingCount;
 
-        ReadBatch(List<DormantRead> reads, BooleanSupplier isAbandoned, Runnable onFinished) {
+        ReadBatch(List<DormantRead> reads, Runnable onFinished) {
             this.ticket = admission.addBatch(reads.size(), threads.timers().getNanos());
             this.reads = reads;
-            this.isAbandoned = isAbandoned;
             this.onFinished = onFinished;
             this.remainingCount = new AtomicInteger(reads.size());
         }
@@ -205,11 +197,9 @@ public final class DormantDisk {
             if (start >= end) {
                 return;
             }
-            if (!isAbandoned.getAsBoolean()) {
-                DormantRead.readFromDisk(catalog.getFiles(), reads.subList(start, end));
-                readCount.add(end - start);
-            }
+            DormantRead.readFromDisk(catalog.getFiles(), reads.subList(start, end));
             if (remainingCount.addAndGet(start - end) == 0) {
+                readCount.add(reads.size());
                 admission.finishBatch(ticket, threads.timers().getNanos());
                 onFinished.run();
             } else if (nextIndex.get() < reads.size()) {

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.proto.DormantChanges;
-import dev.tuvalu.core.proto.DormantImage;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -34,22 +33,6 @@ public final class DormantReplay implements AutoCloseable {
     public DormantReplay(RowShape shape, int segmentCount) {
         this.shape = shape;
         this.segmentMask = segmentCount - 1;
-    }
-
-    /** Returns the page of a segment whose levels have these images, with their rows. */
-    public static ByteString mergeImages(RowShape shape, List<DormantImage> images) {
-        var merged = new StoredRows(shape, new byte[0]);
-        for (DormantImage image : images) {
-            var rows = new StoredRows(shape, image.getRows().toByteArray());
-            int[] removedIndexes = IntStream.range(0, image.getRemovedHashesCount())
-                    .map(index -> rows.findIndex(
-                            image.getRemovedHashes(index),
-                            image.getRemovedFeatures().byteAt(index)))
-                    .sorted()
-                    .toArray();
-            merged = merged.mergeRows(rows.mergeRows(removedIndexes, new StoredRows(shape, new byte[0])));
-        }
-        return merged.toByteString();
     }
 
     /** Adds a segment's next rows in the order of their keys. The changes of a segment without a page, which may be empty, are ignored. */

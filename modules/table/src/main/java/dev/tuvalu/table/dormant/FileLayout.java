@@ -3,14 +3,14 @@ package dev.tuvalu.table.dormant;
 import static dev.tuvalu.core.storage.RowFiles.PAGE_BYTES;
 
 /**
- * The positions in the file of one generation, in format version 2. The file is a sequence of pages, each of which ends with
+ * The positions in the file of one generation, in format version 1. The file is a sequence of pages, each of which ends with
  * the CRC32C of the format version, the generation's ID, the row size, the page's number and its other bytes. The first pages
  * together hold the summary, little-endian:
  *
  * <pre>
  * int64    the digest of the replicas' fields
  * int64    the digest of the optimizer fields
- * int64[]  for each possible feature ID, the earliest update time
+ * int64[]  for each feature, the earliest update time
  * int64[]  a Bloom filter of the keys, in blocks of 8 words
  * int64[]  the key hash of each page's first row
  * int8[]   that row's feature
@@ -19,7 +19,7 @@ import static dev.tuvalu.core.storage.RowFiles.PAGE_BYTES;
  * <p>Each further page holds as many whole rows as fit. A file of another version fails its checksums, and is fetched again.
  */
 public record FileLayout(RowShape shape, int rowCount) {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 1;
     static final int PAYLOAD_BYTES = PAGE_BYTES - Integer.BYTES;
     static final int ROW_DIGEST_OFFSET = 0;
     static final int OPTIMIZER_DIGEST_OFFSET = 8;

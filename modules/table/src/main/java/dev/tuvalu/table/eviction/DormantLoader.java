@@ -228,8 +228,8 @@ public final class DormantLoader {
     private List<StoredRows> selectExpiredRows(List<StoredRows> levels, long clockMillis) {
         return selectRows(
                 levels,
-                rows -> index -> rows.getFeature(index) < ttlMillisByFeature.length
-                        && clockMillis - rows.getUpdateMillis(index) > ttlMillisByFeature[rows.getFeature(index)]);
+                rows -> index ->
+                        clockMillis - rows.getUpdateMillis(index) > ttlMillisByFeature[rows.getFeature(index)]);
     }
 
     private boolean hasOverdueRow(DormantSegment segment, long clockMillis) {

@@ -121,7 +121,6 @@ public final class TombstoneSelector {
     public boolean isExpired(RowFormat format, long row, long clockMillis) {
         int feature = format.getFeature(row);
         return feature != RowFormat.NO_FEATURE
-                && feature < ttlMillisByFeature.length
                 && clockMillis - format.getUpdateMillis(row) > ttlMillisByFeature[feature];
     }
 

@@ -27,6 +27,7 @@ public record RowFormat(int weightCount, int featureOffset, int replicaRowBytes,
     /** The vector size that every supported processor has. */
     public static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_128;
 
+    private static final int DEFAULT_WEIGHT_COUNT = 17;
     private static final int EVENT_COUNT_OFFSET = Integer.BYTES;
     private static final int UPDATE_TIME_OFFSET = EVENT_COUNT_OFFSET + Long.BYTES;
     public static final int OPTIMIZER_BYTES = UPDATE_TIME_OFFSET + Long.BYTES;
@@ -85,11 +86,10 @@ public record RowFormat(int weightCount, int featureOffset, int replicaRowBytes,
 
     public void readWeights(long row, short[] weights, int offset) {
         // For so few bytes MemorySegment.copy takes several times as long, and even a loop's setup exceeds the copy.
-        // Three vectors cover dimension 16 with up to eight objectives; the last one overlaps the second.
-        if (weightCount > 2 * SHORTS.length() && weightCount <= 3 * SHORTS.length()) {
+        if (weightCount == DEFAULT_WEIGHT_COUNT) {
             readWeightVector(row, 0, weights, offset);
             readWeightVector(row, SHORTS.length(), weights, offset);
-            readWeightVector(row, weightCount - SHORTS.length(), weights, offset);
+            readWeight(row, DEFAULT_WEIGHT_COUNT - 1, weights, offset);
             return;
         }
         int index = 0;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The demotions of one table, which other threads read at the version of their rows.
  *
- * <p>Before the writer changes a record, it links the old value to a chain. A reader takes the chain's end before it
+ * <p>Before the writer changes any record of a step, it links their old values to a chain. A reader takes the chain's end before it
  * reads its rows, and corrects its record from the later links. Only readers keep earlier links reachable. A reader waits only
  * while the writer changes a record of a segment with the same lock.
  */
@@ -22,9 +22,6 @@ public final class DemotionStore {
     private static final int MIN_WIDTH = 2;
     /** More locks would not stay in the writer's cache. */
     private static final int MAX_LOCKS = 32;
-
-    /** A large step has several links, so that each record is still in the cache when it is written. */
-    private static final int MAX_LINK_RECORDS = 2 * RecordPrefetcher.BATCH_SIZE;
 
     private static final class Link {
         final long version;
@@ -101,27 +98,18 @@ public final class DemotionStore {
     /** Writes those of a step's {@code records} whose keys are selected. */
     void applyRecords(long version, WordList records, LongPredicate isSelected) {
         long[] words = records.getWords();
-        for (int offset = 0; offset < records.getSize(); ) {
-            int startOffset = offset;
-            oldRecords.clear();
-            for (int index = 0;
-                    index < MAX_LINK_RECORDS && offset < records.getSize();
-                    offset = records.findNextRecord(offset), index++) {
-                int length = readStoredRecord(records, offset, index);
-                if (isSelected.test(words[offset])) {
-                    oldRecords.addRecord(words[offset], record, length);
-                }
-            }
-            if (oldRecords.getSize() > 0) {
-                addLink(new Link(version, Arrays.copyOf(oldRecords.getWords(), oldRecords.getSize())));
-                writeRecords(records, startOffset, offset, isSelected);
+        oldRecords.clear();
+        for (int offset = 0, index = 0; offset < records.getSize(); offset = records.findNextRecord(offset), index++) {
+            int length = readStoredRecord(records, offset, index);
+            if (isSelected.test(words[offset])) {
+                oldRecords.addRecord(words[offset], record, length);
             }
         }
-    }
-
-    private void writeRecords(WordList records, int startOffset, int endOffset, LongPredicate isSelected) {
-        long[] words = records.getWords();
-        for (int offset = startOffset; offset < endOffset; offset = records.findNextRecord(offset)) {
+        if (oldRecords.getSize() == 0) {
+            return;
+        }
+        addLink(new Link(version, Arrays.copyOf(oldRecords.getWords(), oldRecords.getSize())));
+        for (int offset = 0; offset < records.getSize(); offset = records.findNextRecord(offset)) {
             long key = words[offset];
             if (isSelected.test(key)) {
                 StampedLock lock = selectLock(key);

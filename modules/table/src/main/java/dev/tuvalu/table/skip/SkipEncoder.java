@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 public final class SkipEncoder {
     private final SkipRule rule;
     private final SkipHistory history = new SkipHistory();
-    private final SkipCodec codec = new SkipCodec();
     private final SwipeGroups groups = new SwipeGroups();
     private final BitSet growingSegments = new BitSet();
     private final WordList histories = new WordList();
@@ -33,11 +32,10 @@ public final class SkipEncoder {
     }
 
     /** {@code ownerTime} is this node's current {@link dev.tuvalu.core.cluster.SwipeTime}. */
-    public SkipChanges encodeSwipes(
-            SkipStore store, SwipeList swipes, UpdatedRows updatedRows, long ownerTime, SkipRetention retention) {
+    public SkipChanges encodeSwipes(SkipStore store, SwipeList swipes, long ownerTime, SkipRetention retention) {
         startStep();
         store.getPreparedHistories().clear();
-        groups.groupSwipes(swipes, updatedRows);
+        groups.groupSwipes(swipes);
         growingSegments.clear();
         continuedDemotions.clear();
         for (int pair = 0; pair < swipes.getPairCount(); pair++) {
@@ -50,7 +48,7 @@ public final class SkipEncoder {
         retention.selectUsers(store, groups, growingSegments, userHash -> removeUser(store, userHash));
         SkipChanges.Builder changes = finishStep();
         if (swipes.getPairCount() > 0) {
-            changes.setSwipes(codec.encodeSwipes(swipes, groups))
+            changes.setSwipes(SkipCodec.encodeSwipes(swipes.getPairs()))
                     .setWindow(rule.window())
                     .setDuration(rule.duration())
                     .setOwnerTime(ownerTime);

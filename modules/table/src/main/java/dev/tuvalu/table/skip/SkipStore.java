@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 public final class SkipStore {
     private final boolean hasHistories;
     private final TableMemory memory;
+    private final TableAllocator allocator;
     private final RecordMaps histories;
     private final PreparedHistories prepared = new PreparedHistories();
     private final DemotionStore demotions;
@@ -31,7 +32,7 @@ public final class SkipStore {
     public SkipStore(int segmentCount, boolean hasHistories, TableMemory memory) {
         this.hasHistories = hasHistories;
         this.memory = memory;
-        var allocator = new TableAllocator(memory, TableMemory.BlockKind.SKIP_RECORD);
+        allocator = new TableAllocator(memory, TableMemory.BlockKind.SKIP_RECORD);
         histories = new RecordMaps(segmentCount, allocator, SkipHistory.DEFAULT_LENGTH);
         prefetcher = new RecordPrefetcher(histories);
         demotions = new DemotionStore(segmentCount, allocator);
@@ -41,16 +42,18 @@ public final class SkipStore {
         return demotions;
     }
 
+    public long getSizeBytes() {
+        return allocator.getAllocatedBytes();
+    }
+
     /** Applies the changes of the step of {@code version} to the users whose key hashes are selected. */
-    public void applyChanges(
-            long version, long clockMillis, SkipChanges changes, UpdatedRows updatedRows, LongPredicate isSelected) {
+    public void applyChanges(long version, long clockMillis, SkipChanges changes, LongPredicate isSelected) {
         decodeRecords(changes);
         demotions.applyRecords(version, demotionRecords, isSelected);
         // A step's swipes and its records of histories concern different users, so their order has no effect.
         if (prepared.isResultOf(changes.getSwipes())) {
             prepared.writeHistories(histories, prefetcher, clockMillis);
         } else if (hasHistories && !changes.getSwipes().isEmpty()) {
-            codec.decodeSwipes(changes.getSwipes(), updatedRows, swipes.getPairs());
             applySwipes(changes, clockMillis, isSelected);
         }
         prepared.clear();
@@ -163,6 +166,7 @@ public final class SkipStore {
 
     private void applySwipes(SkipChanges changes, long clockMillis, LongPredicate isSelected) {
         var rule = new SkipRule(changes.getWindow(), changes.getDuration());
+        codec.decodeSwipes(changes.getSwipes(), swipes.getPairs());
         long time = 0;
         for (int pair = 0; pair < swipes.getPairCount(); pair++) {
             prefetchHistories(swipes, pair);

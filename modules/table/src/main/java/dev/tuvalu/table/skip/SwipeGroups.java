@@ -6,7 +6,6 @@ import java.util.Arrays;
 /** The swipes of one step, chained by user in the order of their {@link SwipeList}. Reusable. */
 final class SwipeGroups {
     static final int NO_PAIR = -1;
-    private static final int NO_UPDATE = -1;
 
     private static final int SLOTS_PER_PAIR = 2;
 
@@ -19,12 +18,8 @@ final class SwipeGroups {
     private int[] nextPairs = new int[0];
     private boolean[] isFirstPair = new boolean[0];
     private long[] times = new long[0];
-    private int[] slotsByPair = new int[0];
 
-    /** By slot, the user's index in the step's {@link UpdatedRows}. The element after the last slot serves the pairs without a user. */
-    private int[] updateIndexes = new int[0];
-
-    void groupSwipes(SwipeList newSwipes, UpdatedRows updatedRows) {
+    void groupSwipes(SwipeList newSwipes) {
         swipes = newSwipes;
         int pairCount = swipes.getPairCount();
         slotCount = 2 * Integer.highestOneBit(SLOTS_PER_PAIR * pairCount + 1);
@@ -33,19 +28,15 @@ final class SwipeGroups {
             nextPairs = new int[slotCount / SLOTS_PER_PAIR];
             isFirstPair = new boolean[slotCount / SLOTS_PER_PAIR];
             times = new long[slotCount / SLOTS_PER_PAIR];
-            slotsByPair = new int[slotCount / SLOTS_PER_PAIR];
-            updateIndexes = new int[slotCount + 1];
         }
         Arrays.fill(lastPairs, 0, slotCount, NO_PAIR);
         long time = 0;
-        int slot = slotCount;
         for (int pair = 0; pair < pairCount; pair++) {
             isFirstPair[pair] = false;
             if (swipes.isTime(pair)) {
                 time = swipes.getKey(pair);
-                slot = slotCount;
             } else if (swipes.startsSwipe(pair)) {
-                slot = findSlot(swipes.getKey(pair));
+                int slot = findSlot(swipes.getKey(pair));
                 if (lastPairs[slot] == NO_PAIR) {
                     isFirstPair[pair] = true;
                 } else {
@@ -55,12 +46,6 @@ final class SwipeGroups {
                 nextPairs[pair] = NO_PAIR;
                 times[pair] = time;
             }
-            slotsByPair[pair] = slot;
-        }
-        Arrays.fill(updateIndexes, 0, slotCount + 1, NO_UPDATE);
-        for (int index = 0; pairCount > 0 && index < updatedRows.count(); index++) {
-            // Another row writes to a free slot, which no pair has.
-            updateIndexes[findSlot(updatedRows.hashesByIndex().applyAsLong(index))] = index;
         }
     }
 
@@ -76,11 +61,6 @@ final class SwipeGroups {
     /** Returns the start of the same user's next swipe, or {@link #NO_PAIR}. */
     int getNextPair(int pair) {
         return nextPairs[pair];
-    }
-
-    /** Returns the index of the pair's user in the step's {@link UpdatedRows}, or -1. */
-    int getUpdateIndex(int pair) {
-        return updateIndexes[slotsByPair[pair]];
     }
 
     long getTime(int pair) {

@@ -17,7 +17,6 @@ import dev.tuvalu.table.memory.KeyLookup;
 import dev.tuvalu.table.memory.RowFormat;
 import dev.tuvalu.table.memory.RowPages;
 import dev.tuvalu.table.memory.RowStore;
-import dev.tuvalu.table.skip.UpdatedRows;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.stream.IntStream;
@@ -37,7 +36,6 @@ public final class StepApplier {
     private final StepColumns columns;
     private final KeyLookup lookup = new KeyLookup();
     private final long[] selectedRows = new long[KeyLookup.BLOCK_SIZE];
-    private final int[] selectedPositions = new int[KeyLookup.BLOCK_SIZE];
     private final int[] selectedIndexes = new int[KeyLookup.BLOCK_SIZE];
     private long baseVersion;
 
@@ -60,17 +58,6 @@ public final class StepApplier {
                 + columns.getUpdatePositions().getSize()
                 + columns.getTombstonePositions().getSize()
                 + 2 * columns.getActivatedKeys().getSize();
-    }
-
-    /** Must precede {@link #applyStep}, which may move or remove the rows. */
-    public UpdatedRows listUpdatedRows() {
-        IntList positions = columns.getUpdatePositions();
-        return new UpdatedRows(positions.getSize(), index -> {
-            int position = positions.getValue(index);
-            long row = store.getAddress(position);
-            // A position has the segment in the same bits as a hash.
-            return isSelected(position) ? KeyBatch.hashKey(format.getFeature(row), format.getId(row)) : position;
-        });
     }
 
     /** Applies the prepared step. Tombstones and relocations precede insertions, so a full table reuses rows and pages instead of growing. */
@@ -156,7 +143,7 @@ public final class StepApplier {
 
     private void applyUpdates(UndoLog undoLog, long clockMillis, int start, int count) {
         int selectedCount = selectRows(columns.getUpdatePositions(), start, count);
-        undoLog.appendEntries(selectedRows, selectedPositions, selectedCount);
+        undoLog.appendEntries(selectedRows, selectedCount);
         for (int offset = 0; offset < selectedCount; offset++) {
             columns.applyUpdate(selectedIndexes[offset], selectedRows[offset]);
         }
@@ -167,11 +154,12 @@ public final class StepApplier {
     }
 
     private void applyTombstones(UndoLog undoLog, int start, int count) {
-        int selectedCount = selectRows(columns.getTombstonePositions(), start, count);
+        IntList positions = columns.getTombstonePositions();
+        int selectedCount = selectRows(positions, start, count);
         undoLog.recordKeyChange();
-        undoLog.appendEntries(selectedRows, selectedPositions, selectedCount);
+        undoLog.appendEntries(selectedRows, selectedCount);
         for (int offset = 0; offset < selectedCount; offset++) {
-            int removedPosition = selectedPositions[offset];
+            int removedPosition = positions.getValue(selectedIndexes[offset]);
             recordDormantChange(removedPosition);
             store.removeRow(removedPosition);
         }
@@ -182,21 +170,22 @@ public final class StepApplier {
      * Only those are prefetched, because a loading table repeats each recent step for a few segments at a time.
      */
     private int selectRows(IntList positions, int start, int count) {
+        RowPages pages = store.getPages();
+        long[] pageTable = pages.getPageTable();
         int selectedCount = 0;
         for (int index = start; index < start + count; index++) {
             int position = positions.getValue(index);
             if (isSelected(position)) {
-                selectedPositions[selectedCount] = position;
+                selectedRows[selectedCount] = pages.getAddress(pageTable, position);
                 selectedIndexes[selectedCount++] = index;
             }
         }
-        store.getPages().locateRows(selectedPositions, selectedRows, selectedCount);
         lookup.prefetchRows(selectedRows, selectedCount, format);
         for (int offset = 0; offset < selectedCount; offset++) {
             if (format.getFeature(selectedRows[offset]) == RowFormat.NO_FEATURE) {
                 throw new IllegalStateException(
                         "This copy has diverged from its log: a step changes position %d, which is free at version %d"
-                                .formatted(selectedPositions[offset], baseVersion));
+                                .formatted(positions.getValue(selectedIndexes[offset]), baseVersion));
             }
         }
         return selectedCount;
@@ -285,11 +274,7 @@ public final class StepApplier {
 
     private void recordTraining(long row, int change, long clockMillis) {
         if (format.hasOptimizerState()) {
-            store.recordTraining(
-                    row,
-                    columns.computeOptimizerState(change, format.getOptimizerState(row)),
-                    columns.getEventCount(change),
-                    clockMillis);
+            store.recordTraining(row, columns.getOptimizerState(change), columns.getEventCount(change), clockMillis);
         }
     }
 

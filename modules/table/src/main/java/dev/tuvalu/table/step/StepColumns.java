@@ -43,8 +43,6 @@ import java.nio.ByteBuffer;
  * <pre>
  * int8      the kind of the entries; absent in format version 1, which has only kind 0
  * kind 0, per keyed row, then per quantized update:  int32 optimizer state, varint number of events added
- * kind 2, which replaces it in format version 3, in the same order:  a varint whose lowest bit is set unless one event is added, below the change of the state
- *     as {@link StateDifferences}, which starts from 0 for a keyed row; with that bit, the varint number of events added
  * kind 1, from format version 3:  int8[2], the bytes of each event count and of each idle time; before that both are 8
  * kind 1, per keyed row:  int32 optimizer state, event count, idle milliseconds; no quantized updates
  * int32     the checksum of the row column
@@ -53,9 +51,8 @@ import java.nio.ByteBuffer;
 public final class StepColumns {
     static final int HEADER_BYTES = Long.BYTES + 2 * Short.BYTES + Byte.BYTES + 3 * Integer.BYTES;
     static final int KEY_BYTES = Byte.BYTES + Long.BYTES;
-    private static final byte ABSOLUTE_ENTRIES = 0;
+    static final byte TRAINING_ENTRIES = 0;
     static final byte WHOLE_ENTRIES = 1;
-    static final byte RELATIVE_ENTRIES = 2;
 
     static final int RESIDENT_FLAG = 0x80;
 
@@ -73,7 +70,7 @@ public final class StepColumns {
     private ByteBuffer optimizerColumn = ByteBuffer.allocate(0);
     private UpdateCodec codec;
     private int keyedRowsOffset;
-    private byte entryKind;
+    private boolean hasWholeEntries;
     private int entriesOffset;
     private int eventCountBytes;
     private int idleTimeBytes;
@@ -121,12 +118,9 @@ public final class StepColumns {
         return tombstonePositions;
     }
 
-    /** Returns the optimizer state after a change; keyed rows are numbered first, then quantized updates. */
-    int computeOptimizerState(int change, int previousState) {
-        int value = optimizerStates.getValue(change);
-        return entryKind == ABSOLUTE_ENTRIES
-                ? value
-                : StateDifferences.addDifference(change < keys.getSize() ? 0 : previousState, value);
+    /** Returns the optimizer state of a change; keyed rows are numbered first, then quantized updates. */
+    int getOptimizerState(int change) {
+        return optimizerStates.getValue(change);
     }
 
     int getEventCount(int change) {
@@ -135,7 +129,7 @@ public final class StepColumns {
 
     /** Returns whether the optimizer column replaces the fields of each keyed row, instead of recording events. */
     boolean hasWholeEntries() {
-        return entryKind == WHOLE_ENTRIES;
+        return hasWholeEntries;
     }
 
     void copyWholeEntry(int index, RowStore store, long row, long clockMillis) {
@@ -211,7 +205,7 @@ public final class StepColumns {
         if (bits != 2 && bits != 4 && bits != 8 && bits != 16) {
             throw ROW_COLUMN.createFailure("it has %d bits per weight; expected 2, 4, 8 or 16", bits);
         }
-        codec = UpdateCodec.createCodec(layout.dimension(), bits, /* packsLastWord= */ input.get(0) >= 4);
+        codec = UpdateCodec.createCodec(layout.dimension(), bits);
         int keyedRowCount = input.getInt();
         int updateCount = input.getInt();
         int tombstoneCount = input.getInt();
@@ -273,9 +267,10 @@ public final class StepColumns {
 
     private void parseOptimizerColumn(int rowChecksum) {
         ByteBuffer input = optimizerColumn;
-        entryKind = input.get(0) == 1 ? ABSOLUTE_ENTRIES : input.get();
-        OPTIMIZER_COLUMN.checkRange("kind of entries", entryKind, RELATIVE_ENTRIES);
-        if (hasWholeEntries()) {
+        byte kind = input.get(0) == 1 ? TRAINING_ENTRIES : input.get();
+        OPTIMIZER_COLUMN.checkRange("kind of entries", kind, WHOLE_ENTRIES);
+        hasWholeEntries = kind == WHOLE_ENTRIES;
+        if (hasWholeEntries) {
             eventCountBytes = input.get(0) < 3 ? Long.BYTES : input.get();
             idleTimeBytes = input.get(0) < 3 ? Long.BYTES : input.get();
             OPTIMIZER_COLUMN.checkRange("event count size less 1", eventCountBytes - 1L, Long.BYTES - 1);
@@ -301,19 +296,10 @@ public final class StepColumns {
         int limit = input.limit();
         int offset = input.position();
         for (int change = 0; change < changeCount; change++) {
-            long word = Bytes.getLong(bytes, offset);
-            int countFlag = 1;
-            if (entryKind == ABSOLUTE_ENTRIES) {
-                states[change] = (int) word;
-                offset += Integer.BYTES;
-            } else {
-                states[change] = (int) (Varints.getValue(word) >>> 1);
-                countFlag = (int) word & 1;
-                offset += Varints.getLength(word);
-            }
-            word = Bytes.getLong(bytes, offset);
-            counts[change] = 1 + countFlag * ((int) Varints.getValue(word) - 1);
-            offset += countFlag * Varints.getLength(word);
+            states[change] = Bytes.getInt(bytes, offset);
+            long word = Bytes.getLong(bytes, offset + Integer.BYTES);
+            counts[change] = (int) Varints.getValue(word);
+            offset += Integer.BYTES + Varints.getLength(word);
             checkOffset(offset, limit);
         }
         input.position(offset);
@@ -327,7 +313,7 @@ public final class StepColumns {
 
     /** Copies to an array that is padded for reading a whole word at any offset, whatever backs the {@code ByteString}. */
     private static ByteBuffer copyColumn(ByteString column, ByteBuffer reusable) {
-        int capacity = column.size() + 2 * Long.BYTES;
+        int capacity = column.size() + Long.BYTES;
         ByteBuffer buffer =
                 reusable.capacity() >= capacity ? reusable.clear() : ByteBuffer.allocate(capacity + capacity / 4);
         column.copyTo(buffer);

@@ -24,7 +24,6 @@ import dev.tuvalu.table.memory.IntList;
 import dev.tuvalu.table.memory.KeyLookup;
 import dev.tuvalu.table.memory.RowFormat;
 import dev.tuvalu.table.memory.RowStore;
-import dev.tuvalu.table.skip.UpdatedRows;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -113,11 +112,6 @@ public final class StepEncoder {
     /** Returns the scan's progress after the step that was encoded last. */
     public ExpiryScan getExpiryScan() {
         return proposedScan;
-    }
-
-    /** Lists the updated rows of the step that was encoded last, from its {@code updates}. */
-    public UpdatedRows listUpdatedRows(RowUpdates updates) {
-        return writer.listUpdatedRows(updates.getKeys());
     }
 
     /** Returns {@code scan} with the credit to visit every run at once, so that it finds an expired row that was relocated. */
@@ -266,7 +260,7 @@ public final class StepEncoder {
             int optimizerState =
                     updates.computeUpdate(index, weights, 0, eventCount, previousState, blockUpdates[offset - from]);
             blockOptimizerStates[offset - from] = optimizerState;
-            writer.writeOptimizerEntry(index, previousState, optimizerState, updates.getEventCount(index));
+            writer.writeOptimizerEntry(index, optimizerState, updates.getEventCount(index));
         }
     }
 

@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.api.v1.RowValues;
-import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.table.TableLayout;
 import dev.tuvalu.table.codec.Bytes;
 import dev.tuvalu.table.codec.FrameFormat;
@@ -17,7 +16,6 @@ import dev.tuvalu.table.memory.IntList;
 import dev.tuvalu.table.memory.NativeMemory;
 import dev.tuvalu.table.memory.RowFormat;
 import dev.tuvalu.table.memory.RowStore;
-import dev.tuvalu.table.skip.UpdatedRows;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -51,8 +49,6 @@ final class StepWriter {
     /** For each change: its optimizer state in the upper half and its event count in the lower half. */
     private long[] optimizerEntries = new long[0];
 
-    private int[] previousStates = new int[0];
-
     private final MemorySegment activatedWeights;
     private byte[] activations = new byte[0];
     private int activationCount;
@@ -76,7 +72,6 @@ final class StepWriter {
             updateSlots = new byte[Math.multiplyExact(capacity, updateBytes) + PADDING_BYTES];
             updateOrder = new long[capacity];
             optimizerEntries = new long[capacity];
-            previousStates = new int[capacity];
         }
         rounder.setSeed(seed);
         keyedCount = 0;
@@ -173,14 +168,8 @@ final class StepWriter {
         MemorySegment.copy(activatedWeights, JAVA_BYTE, 0, activations, offset + StepColumns.KEY_BYTES, weightBytes);
     }
 
-    void writeOptimizerEntry(int change, int previousState, int optimizerState, int eventCount) {
+    void writeOptimizerEntry(int change, int optimizerState, int eventCount) {
         optimizerEntries[change] = joinHalves(optimizerState, eventCount);
-        previousStates[change] = previousState;
-    }
-
-    /** Must follow {@link #finishStep}, which sorts the updates. {@code keys} are those of the changes. */
-    UpdatedRows listUpdatedRows(KeyBatch keys) {
-        return new UpdatedRows(updateCount, index -> keys.getHash((int) updateOrder[index]));
     }
 
     Columns finishStep(TableLayout layout, long version, IntList sortedTombstones) {
@@ -288,20 +277,15 @@ final class StepWriter {
 
     private ByteBuffer createOptimizerColumn() {
         int changeCount = keyedCount + updateCount;
-        ByteBuffer column =
-                FrameFormat.OPTIMIZER_COLUMN.startFrame(changeCount * 2 * Varints.MAX_BYTES + PADDING_BYTES);
-        byte[] output = column.put(StepColumns.RELATIVE_ENTRIES).array();
+        ByteBuffer column = FrameFormat.OPTIMIZER_COLUMN.startFrame(
+                changeCount * (Integer.BYTES + Varints.MAX_BYTES) + PADDING_BYTES);
+        byte[] output = column.put(StepColumns.TRAINING_ENTRIES).array();
         int offset = column.position();
         for (int index = 0; index < changeCount; index++) {
-            int change = index < keyedCount ? keyedChanges[index] : (int) updateOrder[index - keyedCount];
-            long entry = optimizerEntries[change];
-            long difference = StateDifferences.encodeDifference(
-                    index < keyedCount ? 0 : previousStates[change], (int) (entry >>> Integer.SIZE));
-            int eventCount = (int) entry;
-            int countFlag = Integer.signum(eventCount ^ 1);
-            offset = Varints.writeVarint(output, offset, difference << 1 | countFlag);
-            // No branch, because the processor could not predict it.
-            offset += countFlag * (Varints.writeVarint(output, offset, eventCount) - offset);
+            long entry =
+                    optimizerEntries[index < keyedCount ? keyedChanges[index] : (int) updateOrder[index - keyedCount]];
+            Bytes.putInt(output, offset, (int) (entry >>> Integer.SIZE));
+            offset = Varints.writeVarint(output, offset + Integer.BYTES, (int) entry);
         }
         return column.position(offset);
     }

@@ -10,9 +10,6 @@ import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.table.Key;
 import dev.tuvalu.table.TableSettings;
 import dev.tuvalu.table.TestShard;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -83,36 +80,6 @@ class UpdateEncodingTest {
                 assertThat(getWeights(readRows(shard.replica, ONE_KEY), 0))
                         .containsExactly(0, 0, 0, Short.MAX_VALUE, Short.MIN_VALUE);
             }
-        }
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"INT4", "INT8"})
-    void aPackedLastWordHasTheEffectOfAPaddedOne(UpdateEncoding encoding) {
-        int bits = encoding.getBitsPerWeight();
-        for (int dimension = 1; dimension <= 40; dimension++) {
-            UpdateCodec packed = UpdateCodec.createCodec(dimension, bits, /* packsLastWord= */ true);
-            UpdateCodec padded = UpdateCodec.createCodec(dimension, bits, /* packsLastWord= */ false);
-
-            assertThat(applyRandomUpdate(packed)).isEqualTo(applyRandomUpdate(padded));
-            assertThat(packed.getUpdateBytes()).isEqualTo(3 + Math.ceilDiv(dimension, 4) * bits / 2);
-        }
-    }
-
-    /** Returns the weights after an update that depends only on the codec's dimension. Arbitrary bytes follow its encoding. */
-    private static short[] applyRandomUpdate(UpdateCodec codec) {
-        var random = new SplittableRandom(codec.dimension());
-        var update = new float[codec.dimension() + 1];
-        for (int index = 0; index < update.length; index++) {
-            update[index] = random.nextFloat(-1, 1);
-        }
-        var encoded = new byte[codec.getUpdateBytes() + Long.BYTES];
-        codec.writeUpdate(new UpdateRounder(codec.dimension()), new short[update.length], update, encoded, 0);
-        Arrays.fill(encoded, codec.getUpdateBytes(), encoded.length, (byte) -1);
-        try (var arena = Arena.ofConfined()) {
-            MemorySegment weights = arena.allocate(ValueLayout.JAVA_SHORT, update.length);
-            codec.applyUpdate(encoded, 0, weights.address());
-            return weights.toArray(ValueLayout.JAVA_SHORT);
         }
     }
 

@@ -153,7 +153,6 @@ class SkipStoreTest {
                         SkipChanges.newBuilder()
                                 .setDemotions(SkipCodec.encodeDemotions(records))
                                 .build(),
-                        UpdatedRows.NONE,
                         _ -> true);
                 publishedVersion.set(next);
                 replica.getDemotions().publishChanges();
@@ -321,13 +320,13 @@ class SkipStoreTest {
                     Longs.toArray(swipe.tags()),
                     swipe.tags().size());
         }
-        commitChanges(new SkipEncoder(rule).encodeSwipes(owner, list, UpdatedRows.NONE, OWNER_TIME, retention));
+        commitChanges(new SkipEncoder(rule).encodeSwipes(owner, list, OWNER_TIME, retention));
     }
 
     private void commitChanges(SkipChanges changes) {
         version++;
         for (SkipStore store : List.of(owner, standby, replica)) {
-            store.applyChanges(version, clockMillis, changes, UpdatedRows.NONE, _ -> true);
+            store.applyChanges(version, clockMillis, changes, _ -> true);
             store.getDemotions().publishChanges();
         }
     }

@@ -5,7 +5,6 @@ import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.CheckpointWriter;
 import dev.tuvalu.log.DiskBudget;
-import dev.tuvalu.log.LogSettings;
 import dev.tuvalu.log.LogWriter;
 import dev.tuvalu.log.StoredNames;
 import dev.tuvalu.shard.CheckpointChunks;
@@ -33,8 +32,6 @@ final class Checkpointer {
     /** Computing the disk budget at every step took 1% of a busy trainer. */
     private static final Duration DISK_CHECK_INTERVAL = Duration.ofMillis(200);
 
-    private static final Duration RETENTION_CHECK_INTERVAL = Duration.ofSeconds(1);
-
     private final ShardCopy copy;
     private final Scope loop;
     private final LogWriter logWriter;
@@ -43,20 +40,15 @@ final class Checkpointer {
     private final Counter committedCheckpoints;
     private final Counter failedCheckpoints;
     private final LedgerStore ledgers;
-    private final StateRetention retention;
     private final int shardCount;
     private long previousSizeBytes;
     private long startNanos;
     private long dueNanos;
     private long diskCheckNanos;
-    private long retentionCheckNanos;
     private long logBytes;
     private long triggerBytes;
     private double speedup = 1;
-    private boolean hasBegunCheckpoint;
-
-    /** An operation on the checkpoint's metadata is in progress. A second one would make it fail. */
-    private boolean running = true;
+    private boolean running;
 
     /** The checkpoint that is being written, until its commit begins. */
     private @Nullable CheckpointWriter openWriter;
@@ -75,16 +67,13 @@ final class Checkpointer {
         // A random first delay keeps the shards' checkpoints apart.
         this.dueNanos = loop.getNanos() + loop.getRandom().nextLong(intervalNanos);
         this.diskCheckNanos = loop.getNanos();
-        this.retentionCheckNanos = loop.getNanos();
-        this.retention = new StateRetention(
-                logWriter, ledgers, LogSettings.readRetention(context.node().config()), shardCount);
+        this.logBytes = logWriter.getRetainedBytes(logWriter.getStartOffset());
         // The table's memory approximates the previous checkpoint. A lower limit would start one at every takeover.
         this.triggerBytes = Math.max(
                 MIN_TRIGGER_BYTES,
                 copy.getState() instanceof SparseState sparse
                         ? 2 * sparse.getTable().getSizeBytes()
                         : 0);
-        readCommitted();
     }
 
     static CheckpointStore createStore(TrainerContext context, ShardCopy copy) {
@@ -95,15 +84,11 @@ final class Checkpointer {
     /** Counts a committed step, and starts a checkpoint if one is due. */
     void recordStep(int sizeBytes) {
         logBytes += sizeBytes;
-        if (loop.getNanos() - retentionCheckNanos >= 0) {
-            applyRetention();
-        }
         // A restore writes each row once, so a checkpoint during it would copy the log and replace nothing.
         boolean isLogLarge = logBytes >= triggerBytes
                 && !copy.getLastStep().getOperationState().hasIncompleteRestore();
         if (!running && (loop.getNanos() - dueNanos >= 0 || isLogLarge || isDiskShort())) {
             running = true;
-            hasBegunCheckpoint = true;
             speedup = Math.max(1, (double) logBytes / triggerBytes);
             logBytes = 0;
             startNanos = loop.getNanos();
@@ -116,36 +101,6 @@ final class Checkpointer {
         if (openWriter != null) {
             openWriter.abort();
             openWriter = null;
-        }
-    }
-
-    private void readCommitted() {
-        loop.onComplete(
-                store.readMetadata(),
-                committed -> {
-                    logBytes = logWriter.getRetainedBytes(committed.getOldestVersion());
-                    retention.recordCheckpoint(committed);
-                    running = false;
-                },
-                _ -> loop.schedule(RETRY_DELAY, this::readCommitted));
-    }
-
-    private void applyRetention() {
-        retentionCheckNanos = loop.getNanos() + RETENTION_CHECK_INTERVAL.toNanos();
-        retention.releaseCheckpoints();
-        if (!running && !hasBegunCheckpoint && retention.isCheckpointOverdue(Duration.ofNanos(intervalNanos))) {
-            dueNanos = loop.getNanos();
-        }
-        if (!running && retention.hasReleasedCheckpoint()) {
-            running = true;
-            long firstVersion = retention.getFirstVersion();
-            loop.onComplete(
-                    store.releaseCheckpoints(firstVersion),
-                    _ -> {
-                        retention.recordRelease(firstVersion);
-                        running = false;
-                    },
-                    _ -> running = false);
         }
     }
 
@@ -203,11 +158,11 @@ final class Checkpointer {
 
     private void commitCheckpoint(CheckpointWriter writer, long oldestVersion, long newestVersion, long sizeBytes) {
         openWriter = null;
-        retention.retainReplacedCheckpoint(writer);
         loop.onComplete(
                 writer.commit(oldestVersion, newestVersion),
                 committed -> {
-                    retention.recordCheckpoint(writer.getCommitted());
+                    // The step of oldestVersion stays, because a restore takes the watermarks from it.
+                    logWriter.truncate(oldestVersion - 1);
                     previousSizeBytes = sizeBytes;
                     triggerBytes = Math.max(MIN_TRIGGER_BYTES, 2 * sizeBytes);
                     running = false;

@@ -1,16 +1,14 @@
 package dev.tuvalu.trainer.owner;
 
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Lists;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.CreateCutRequest;
 import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.RpcMethod;
@@ -30,7 +28,6 @@ import java.util.stream.IntStream;
  *   <li>Probe: every shard has an active owner that has committed the required token. Nothing is held for a cut that cannot succeed.
  *   <li>Hold: each owner stops adding pushes to its steps, and reports its positions.
  *   <li>Align: the target is each partition's highest position. Each owner adds exactly the pushes below it, makes a step, and continues.
- *       The cut stays <em>pending</em> while a shard that is far behind does so, and the client repeats its call.
  * </ol>
  *
  * <p>Some shard has already taken every push below the target, so the workers have sent it to all. That shard had also taken the
@@ -43,20 +40,9 @@ public record CutCoordinator(NodeContext context, Cluster cluster) {
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
-    private static final Duration ALIGN_TIMEOUT = CutHold.POLL_TIME.plusSeconds(1);
-
-    /** Returns a cut that covers the request's token, or a pending one, or fails with {@code UNAVAILABLE}. Thread-safe. */
-    public CompletableFuture<Cut> createCut(CreateCutRequest request) {
+    /** Returns a cut that covers {@code minToken}, or fails with {@code UNAVAILABLE}. Thread-safe. */
+    public CompletableFuture<Cut> createCut(Token minToken) {
         var futures = new LoopFutures(context.controlLoop());
-        if (request.hasPendingCut()) {
-            checkArgument(
-                    request.getPendingCut().getVersionsCount()
-                            == context.schema().getDenseShard() + 1,
-                    "pending_cut must have a version for every shard");
-            return awaitShards(
-                    futures, request.getPendingCut(), AlignRequest.newBuilder().setPhase(AlignRequest.Phase.AWAIT));
-        }
-        Token minToken = cluster.requireTokenIssuer().parseOwnToken(request.getMinToken(), "min_token");
         return futures.chainStage(
                 callOwners(AlignRequest.newBuilder().setPhase(AlignRequest.Phase.PROBE), PROBE_TIMEOUT), probes -> {
                     for (int shard = 0; shard < probes.size(); shard++) {
@@ -79,29 +65,15 @@ public record CutCoordinator(NodeContext context, Cluster cluster) {
                             callOwners(request.clone().setPhase(AlignRequest.Phase.RELEASE), CutHold.TIMEOUT));
                     return failedFuture(error);
                 });
-        Cut pendingCut = Cut.newBuilder()
-                .setPendingId(cutId)
-                .addAllVersions(Collections.nCopies(context.schema().getDenseShard() + 1, 0L))
-                .build();
-        return futures.chainStage(
-                holds,
-                held -> awaitShards(
-                        futures,
-                        pendingCut,
-                        AlignRequest.newBuilder()
-                                .setPhase(AlignRequest.Phase.ALIGN)
-                                .addAllTargetPositions(findMaxPositions(held))));
-    }
-
-    /** Calls the shards that have no version in {@code pendingCut}. */
-    private CompletableFuture<Cut> awaitShards(LoopFutures futures, Cut pendingCut, AlignRequest.Builder request) {
-        request.setCutId(pendingCut.getPendingId());
-        List<CompletableFuture<AlignResponse>> steps = IntStream.range(0, pendingCut.getVersionsCount())
-                .mapToObj(shard -> pendingCut.getVersions(shard) == 0
-                        ? callOwner(shard, request, ALIGN_TIMEOUT)
-                        : completedFuture(AlignResponse.getDefaultInstance()))
-                .toList();
-        return futures.mapValue(LoopFutures.collectValues(steps), responses -> addSteps(pendingCut, responses));
+        return futures.mapValue(
+                futures.chainStage(
+                        holds,
+                        held -> callOwners(
+                                request.clone()
+                                        .setPhase(AlignRequest.Phase.ALIGN)
+                                        .addAllTargetPositions(findMaxPositions(held)),
+                                CutHold.MAX_ALIGNMENT_TIME)),
+                this::buildCut);
     }
 
     private List<Long> findMaxPositions(List<AlignResponse> responses) {
@@ -112,36 +84,27 @@ public record CutCoordinator(NodeContext context, Cluster cluster) {
     }
 
     /** The positions can differ if a worker was replaced, and its successor ends its ranges elsewhere. */
-    private Cut addSteps(Cut pendingCut, List<AlignResponse> steps) {
-        Cut.Builder cut = pendingCut.toBuilder();
-        for (int shard = 0; shard < steps.size(); shard++) {
-            AlignResponse step = steps.get(shard);
-            if (step.getVersion() != 0) {
-                String token = cluster.requireTokenIssuer().encodeToken(Token.ofOffsets(decodeOffsets(step)));
-                if (!cut.getToken().isEmpty() && !cut.getToken().equals(token)) {
-                    throw new TuvaluException(
-                            ErrorCode.UNAVAILABLE,
-                            "The shards stopped at different offsets, because a worker was replaced");
-                }
-                cut.setToken(token).setVersions(shard, step.getVersion());
-            }
+    private Cut buildCut(List<AlignResponse> steps) {
+        if (steps.stream().map(AlignResponse::getPositionsList).distinct().count() > 1) {
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE, "The shards stopped at different offsets, because a worker was replaced");
         }
-        return (cut.getVersionsList().contains(0L) ? cut : cut.clearPendingId()).build();
+        return Cut.newBuilder()
+                .setToken(cluster.requireTokenIssuer().encodeToken(Token.ofOffsets(decodeOffsets(steps.getFirst()))))
+                .addAllVersions(Lists.transform(steps, AlignResponse::getVersion))
+                .build();
     }
 
     private CompletableFuture<List<AlignResponse>> callOwners(AlignRequest.Builder request, Duration timeout) {
+        ClusterView view = cluster.getView();
         return LoopFutures.collectValues(
                 IntStream.rangeClosed(0, context.schema().getDenseShard())
-                        .mapToObj(shard -> callOwner(shard, request, timeout))
+                        .mapToObj(shard -> cluster.call(
+                                view.getShard(shard).getOwner(),
+                                ALIGN_SHARD,
+                                request.setShard(shard).build(),
+                                timeout))
                         .toList());
-    }
-
-    private CompletableFuture<AlignResponse> callOwner(int shard, AlignRequest.Builder request, Duration timeout) {
-        return cluster.call(
-                cluster.getView().getShard(shard).getOwner(),
-                ALIGN_SHARD,
-                request.setShard(shard).build(),
-                timeout);
     }
 
     private static long[] decodeOffsets(AlignResponse response) {

@@ -29,27 +29,22 @@ import org.jspecify.annotations.Nullable;
  *   <li>Aligning to free: a step is built at the target. The coordinator gets its response when that step commits.
  *   <li>Held or aligning to free: a release, or a timeout, which fails the cut.
  * </ul>
- *
- * <p>A shard that waits only for its own steps aligns for any time. That delays no other shard, each of which is free after its own step.
  */
 final class CutHold {
     /** The longest wait for the coordinator or a worker. A cut delays a push by at most twice this time and one step. */
     static final Duration TIMEOUT = Duration.ofMillis(400);
 
-    /** After this time, a call reports that the shard is still aligning. */
-    static final Duration POLL_TIME = Duration.ofSeconds(3);
-
-    private record Alignment(long cutId, CompletableFuture<AlignResponse> result) {}
+    /** The longest alignment of a shard that waits for nothing but its own steps, so that the hold delays little. */
+    static final Duration MAX_ALIGNMENT_TIME = Duration.ofSeconds(4);
 
     private final EventLoop scope;
     private final GradientInbox inbox;
     private final BooleanSupplier isBuilderBusy;
     private final Runnable onLimitChange;
+    private long alignmentDeadlineNanos;
     private OptionalLong cutId = OptionalLong.empty();
     private EventLoop.Timer timer = () -> {};
     private @Nullable CompletableFuture<AlignResponse> alignment;
-
-    private @Nullable Alignment latestAlignment;
 
     /** The response that waits for the step in flight. */
     private @Nullable CompletableFuture<AlignResponse> uncommittedAlignment;
@@ -71,12 +66,8 @@ final class CutHold {
                         : failedFuture(createError("another cut is in progress"));
             case ALIGN ->
                 isCurrent && alignment == null
-                        ? beginAlignment(request)
+                        ? beginAlignment(request.getTargetPositionsList())
                         : failedFuture(createError("the hold has timed out"));
-            case AWAIT ->
-                latestAlignment != null && latestAlignment.cutId() == request.getCutId()
-                        ? pollResult(latestAlignment.result())
-                        : failedFuture(createError("another cut or owner has taken over"));
             case RELEASE -> {
                 if (isCurrent) {
                     abandonCut();
@@ -123,22 +114,14 @@ final class CutHold {
                 .build());
     }
 
-    private CompletableFuture<AlignResponse> beginAlignment(AlignRequest request) {
+    private CompletableFuture<AlignResponse> beginAlignment(List<Long> targetPositions) {
         var result = new CompletableFuture<AlignResponse>();
         alignment = result;
-        latestAlignment = new Alignment(request.getCutId(), result);
-        inbox.setLimit(request.getTargetPositionsList().stream()
-                .map(LogPosition::decodePosition)
-                .toList());
+        alignmentDeadlineNanos = scope.getNanos() + MAX_ALIGNMENT_TIME.toNanos();
+        inbox.setLimit(targetPositions.stream().map(LogPosition::decodePosition).toList());
         onLimitChange.run();
         startTimer();
-        return pollResult(result);
-    }
-
-    private CompletableFuture<AlignResponse> pollResult(CompletableFuture<AlignResponse> result) {
-        CompletableFuture<AlignResponse> response = result.copy();
-        scope.schedule(POLL_TIME, () -> response.complete(AlignResponse.getDefaultInstance()));
-        return response;
+        return result;
     }
 
     private void startTimer() {
@@ -148,7 +131,7 @@ final class CutHold {
             boolean waitsForOwnSteps = isStepDue()
                     || isBuilderBusy.getAsBoolean()
                     || !inbox.getDrainedPositions().equals(positions);
-            if (alignment != null && waitsForOwnSteps) {
+            if (alignment != null && waitsForOwnSteps && scope.getNanos() - alignmentDeadlineNanos < 0) {
                 startTimer();
             } else {
                 abandonCut();
@@ -158,7 +141,7 @@ final class CutHold {
 
     private void abandonCut() {
         if (alignment != null) {
-            alignment.completeExceptionally(createError("it lacks the pushes of a worker"));
+            alignment.completeExceptionally(createError("it lacks the pushes of a worker, or its steps are too slow"));
         }
         endHold();
         onLimitChange.run();

@@ -12,10 +12,6 @@ import java.util.List;
 record DeletionRecorder(Schema schema, DeletionSet committed, Step.Builder step) {
     /** {@code localUnixMillis} applies only to an operation that was logged without a time. */
     void recordDeletions(RowOperation operation, long localUnixMillis) {
-        if (operation.getRestoreSequence() != 0) {
-            // A rollback removes the rows that undone events have created. Nobody has deleted their IDs.
-            return;
-        }
         DeletionSet added = DeletionSet.fromRecord(operation.getCarriedDeletions());
         long latestTimestamp = Math.max(committed.getLatestTimestamp(), added.getLatestTimestamp());
         if (operation.getRestorePhase() == RestorePhase.RESTORE_PHASE_BEGIN || operation.hasCarriedDeletions()) {

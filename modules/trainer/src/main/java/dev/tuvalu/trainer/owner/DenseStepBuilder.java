@@ -5,10 +5,6 @@ import static java.util.Objects.requireNonNullElseGet;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.api.v1.RowOperation;
-import dev.tuvalu.core.data.Schema;
-import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.ModelShape;
-import dev.tuvalu.model.dense.DenseModels;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.model.dense.DenseOptimizer;
 import dev.tuvalu.shard.DenseState;
@@ -19,14 +15,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the steps of the dense shard, each of which has a whole network or none. It converts a network of an earlier schema to the
- * current one, whether that is committed or restored. It never changes one of a later schema, which would drop parameters. */
+/** Builds the steps of the dense shard, each of which has a whole network or none. */
 final class DenseStepBuilder implements StepBuilder {
     private static final int MAX_GRADIENTS = 1024;
 
-    private final Schema schema;
-    private final ModelSettings settings;
-    private final ModelShape shape;
+    private final TrainerContext context;
     private final DenseState state;
     private final DenseOptimizer optimizer;
     private final List<ByteString> gradients = new ArrayList<>();
@@ -35,23 +28,9 @@ final class DenseStepBuilder implements StepBuilder {
     private DenseOptimizer.@Nullable Result uncommitted;
 
     DenseStepBuilder(TrainerContext context, DenseState state) {
-        this.schema = context.getSchema();
-        this.settings = context.modelSettings();
-        this.shape = new ModelShape(schema, settings);
+        this.context = context;
         this.state = state;
-        this.optimizer = new DenseOptimizer(schema, settings);
-    }
-
-    @Override
-    public boolean canAddGradients(int fieldCount) {
-        DenseNetwork network = state.getNetwork();
-        return fieldCount <= schema.getFieldCount() && (network == null || shape.contains(network.getShape()));
-    }
-
-    @Override
-    public boolean canApplyOperation(RowOperation operation) {
-        return !operation.hasDenseModel()
-                || shape.contains(decodeNetwork(operation.getDenseModel()).getShape());
+        this.optimizer = new DenseOptimizer(context.getSchema(), context.modelSettings());
     }
 
     @Override
@@ -72,8 +51,7 @@ final class DenseStepBuilder implements StepBuilder {
 
     @Override
     public void buildStep(Step.Builder step) {
-        DenseNetwork network = state.getNetwork();
-        if (network == null || isOutdated(network) || uncommitted != null || !gradients.isEmpty()) {
+        if (state.getNetwork() == null || uncommitted != null || !gradients.isEmpty()) {
             DenseOptimizer.Result result = applyGradients();
             uncommitted = null;
             setColumns(step, result.network().encode(), result.state(), result.eventCount());
@@ -84,7 +62,6 @@ final class DenseStepBuilder implements StepBuilder {
     public boolean buildOperationStep(RowOperation operation, Step.Builder step) {
         if (operation.hasDenseModel()) {
             DenseModel model = operation.getDenseModel();
-            model = isOutdated(decodeNetwork(model)) ? convertModel(model) : model;
             setColumns(step, model.getNetwork(), model.getOptimizerState(), model.getEventCount());
         }
         return true;
@@ -97,27 +74,12 @@ final class DenseStepBuilder implements StepBuilder {
         return new DenseOptimizer.Result(next.network(), next.state(), previous.eventCount() + next.eventCount());
     }
 
-    private boolean isOutdated(DenseNetwork network) {
-        return shape.contains(network.getShape()) && !network.hasSchema(schema);
-    }
-
-    private DenseModel convertModel(DenseModel model) {
-        return DenseModels.convertModel(model, schema, settings, schema, settings);
-    }
-
-    private DenseNetwork decodeNetwork(DenseModel model) {
-        return DenseNetwork.decodeAnySize(schema, settings, model.getNetwork());
-    }
-
     private DenseOptimizer.Result readCommitted() {
-        DenseNetwork network = state.getNetwork();
-        if (network != null && isOutdated(network)) {
-            DenseModel model = convertModel(state.getModel());
-            return new DenseOptimizer.Result(decodeNetwork(model), model.getOptimizerState(), model.getEventCount());
-        }
         DenseTrainingState trainingState = state.getTrainingState();
         return new DenseOptimizer.Result(
-                requireNonNullElseGet(network, () -> DenseNetwork.createInitial(schema, settings)),
+                requireNonNullElseGet(
+                        state.getNetwork(),
+                        () -> DenseNetwork.createInitial(context.getSchema(), context.modelSettings())),
                 trainingState.getOptimizerState(),
                 trainingState.getEventCount());
     }

@@ -46,9 +46,6 @@ final class GradientInbox {
     private RestoreState restoreState;
     private boolean throttled;
 
-    /** A rollback lets only its own operations pass. */
-    private boolean paused;
-
     /** The push of a row operation that follows the drained pushes. No further push is drained before it. */
     private @Nullable QueuedPush dueOperation;
 
@@ -65,7 +62,6 @@ final class GradientInbox {
         this.added = committed.copyProgress();
         this.committedVersion = lastStep.getVersion();
         this.restoreState = extractRestoreState(lastStep);
-        this.paused = restoreState.getPaused();
         this.repairTimestamp = repairTimestamp;
     }
 
@@ -101,8 +97,7 @@ final class GradientInbox {
     int drainInto(StepBuilder builder) {
         int eventPushCount = 0;
         while (!throttled && dueOperation == null && !builder.isFull()) {
-            QueuedPush queued =
-                    queue.pollPush(added.watermarks(), next -> isBlocked(next.partition()) || !canApply(builder, next));
+            QueuedPush queued = queue.pollPush(added.watermarks(), this::isHeld);
             if (queued == null || queued.isOperation()) {
                 dueOperation = queued;
                 break;
@@ -129,13 +124,10 @@ final class GradientInbox {
 
     /** Returns the operation at which draining has stopped. */
     RowOperation decodeDueOperation() {
-        return decodeOperation(Objects.requireNonNull(dueOperation));
-    }
-
-    private static RowOperation decodeOperation(QueuedPush queued) {
+        QueuedPush due = Objects.requireNonNull(dueOperation);
         return Objects.requireNonNullElseGet(
-                queued.unloggedOperation(),
-                () -> EventEntryCodec.decodeOperation(queued.push().getOperation()));
+                due.unloggedOperation(),
+                () -> EventEntryCodec.decodeOperation(due.push().getOperation()));
     }
 
     /** Adds the due operation to the position, because the next step completes it. */
@@ -202,11 +194,6 @@ final class GradientInbox {
         return offsets;
     }
 
-    /** Must be called before further pushes are drained. */
-    void recordBuiltStep(Step step) {
-        paused = step.getOperationState().getIncompleteRestore().getPaused();
-    }
-
     void recordCommit(Progress progress, Step step) {
         committed = progress;
         committedVersion = step.getVersion();
@@ -234,19 +221,7 @@ final class GradientInbox {
         return RestoreState.newBuilder()
                 .setRestoreId(step.getOperationState().getRestoreId())
                 .setIncomplete(step.getOperationState().hasIncompleteRestore())
-                .setPaused(step.getOperationState().getIncompleteRestore().getPaused())
                 .build();
-    }
-
-    private boolean isBlocked(int partition) {
-        return (paused && partition != PushQueue.NO_PARTITION) || isHeld(partition);
-    }
-
-    /** A push of a later schema than the builder's waits for the next builder. */
-    private static boolean canApply(StepBuilder builder, QueuedPush queued) {
-        return queued.isOperation()
-                ? builder.canApplyOperation(decodeOperation(queued))
-                : builder.canAddGradients(queued.push().getFieldCount());
     }
 
     private boolean isHeld(int partition) {

@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +38,13 @@ final class PushQueue {
         arrived.add(new QueuedPush(NO_PARTITION, Push.getDefaultInstance(), operation));
     }
 
-    /** Removes the next push that may follow {@code watermarks} and is not held; returns null if there is none. */
+    /** Removes the next push that may follow {@code watermarks} and whose partition is not held; returns null if there is none. */
     @Nullable
-    QueuedPush pollPush(LogPosition[] watermarks, Predicate<QueuedPush> isHeld) {
+    QueuedPush pollPush(LogPosition[] watermarks, IntPredicate isHeld) {
         for (var iterator = waitingByPartition.values().iterator(); iterator.hasNext(); ) {
             Deque<QueuedPush> waiting = iterator.next();
-            if (isReady(waiting.element().push(), watermarks) && !isHeld.test(waiting.element())) {
+            if (!isHeld.test(waiting.element().partition())
+                    && isReady(waiting.element().push(), watermarks)) {
                 QueuedPush queued = waiting.remove();
                 if (waiting.isEmpty()) {
                     iterator.remove();
@@ -53,8 +54,8 @@ final class PushQueue {
         }
         for (QueuedPush queued = arrived.poll(); queued != null; queued = arrived.poll()) {
             if (!waitingByPartition.containsKey(queued.partition())
-                    && isReady(queued.push(), watermarks)
-                    && !isHeld.test(queued)) {
+                    && !isHeld.test(queued.partition())
+                    && isReady(queued.push(), watermarks)) {
                 return queued;
             }
             waitingByPartition

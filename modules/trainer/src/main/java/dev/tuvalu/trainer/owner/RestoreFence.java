@@ -3,7 +3,6 @@ package dev.tuvalu.trainer.owner;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import dev.tuvalu.api.v1.IncompleteRestore;
 import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.api.v1.OperationStateOrBuilder;
 import dev.tuvalu.api.v1.RowOperation;
@@ -23,16 +22,6 @@ record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder
     @Override
     public void addGradients(ByteString gradients) {
         delegate.addGradients(gradients);
-    }
-
-    @Override
-    public boolean canAddGradients(int fieldCount) {
-        return delegate.canAddGradients(fieldCount);
-    }
-
-    @Override
-    public boolean canApplyOperation(RowOperation operation) {
-        return delegate.canApplyOperation(operation);
     }
 
     @Override
@@ -77,15 +66,9 @@ record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder
                     .clearRestoreSequence()
                     .clearSnapshotOrigin()
                     .getIncompleteRestoreBuilder()
-                    .setStartRowCount(rowCount)
-                    .setRewindsSources(operation.getRewindsSources())
-                    .setIsRollback(operation.hasRollback())
-                    .setPaused(operation.hasRollback());
+                    .setStartRowCount(rowCount);
         }
 
-        if (operation.getResumesTraining()) {
-            state.getIncompleteRestoreBuilder().clearPaused();
-        }
         boolean isLast = delegate.buildOperationStep(operation, step);
         if (isLast && operation.getRestoreId() != 0) {
             state.setReceivedRowCount(state.getReceivedRowCount() + RowOperations.countWrittenRows(operation));
@@ -102,11 +85,6 @@ record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder
 
     private static boolean isDiscarded(RowOperation operation, OperationStateOrBuilder state) {
         if (operation.getRestoreSequence() != 0 && operation.getRestoreSequence() != state.getRestoreSequence() + 1) {
-            return true;
-        }
-        // Once a shard trains again, the rollback's differences no longer fit its rows.
-        IncompleteRestore restore = state.getIncompleteRestore();
-        if (operation.getRestoreSequence() != 0 && restore.getIsRollback() && !restore.getPaused()) {
             return true;
         }
         // A shard's part of a finish has only its own final sequence.

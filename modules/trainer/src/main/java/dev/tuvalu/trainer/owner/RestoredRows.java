@@ -11,21 +11,17 @@ import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.SparseState;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.trainer.TrainerContext;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The calls of {@code Admin.RestoreRows} that one owner has accepted. Their operations take their turn among the pushes, and the
- * {@link RestoreFence} makes each take effect once. They also renew the pause of a rollback. Confined to the shard's loop.
+ * {@link RestoreFence} makes each take effect once. Confined to the shard's loop.
  */
 final class RestoredRows {
     /** Bounds the steps for which an event waits. */
     private static final int MAX_PENDING_CALLS = 8;
-
-    /** Training continues this long after the command of a rollback has failed. */
-    private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(15);
 
     private final TrainerContext context;
     private final ShardCopy copy;
@@ -33,28 +29,23 @@ final class RestoredRows {
     private final Deque<CompletableFuture<RestoreRowsResponse>> results = new ArrayDeque<>();
     private long answeredCount;
 
-    /** The latest call of the rollback that has paused the shard, or else the latest commit without a pause. */
-    private long renewedNanos;
-
     RestoredRows(TrainerContext context, ShardCopy copy, GradientInbox inbox) {
         this.context = context;
         this.copy = copy;
         this.inbox = inbox;
-        this.renewedNanos = copy.getLoop().getNanos();
     }
 
     /** Requires a valid operation of this shard. */
     CompletableFuture<RestoreRowsResponse> acceptOperation(RowOperation operation) {
-        if (operation.getRestoreId() == copy.getLastStep().getOperationState().getRestoreId()) {
-            renewedNanos = copy.getLoop().getNanos();
-        }
         String refusal = results.size() < MAX_PENDING_CALLS
                 ? checkDiskSpace()
                 : "Shard %d has %d pending operations".formatted(copy.getShard(), results.size());
         if (!refusal.isEmpty()) {
             return failedFuture(new TuvaluException(ErrorCode.OVERLOADED, refusal));
         }
-        return addOperation(operation);
+        inbox.addUnloggedOperation(operation);
+        results.add(new CompletableFuture<>());
+        return results.getLast();
     }
 
     /** {@code completedCount} is the number of this owner's operations that {@code step} or an earlier one has completed. */
@@ -66,26 +57,11 @@ final class RestoredRows {
                             .setOperationState(step.getOperationState())
                             .build());
         }
-        long nowNanos = copy.getLoop().getNanos();
-        if (!step.getOperationState().getIncompleteRestore().getPaused()) {
-            renewedNanos = nowNanos;
-        } else if (results.isEmpty() && nowNanos - renewedNanos > PAUSE_TIMEOUT.toNanos()) {
-            var _ = addOperation(RowOperation.newBuilder()
-                    .setRestoreId(step.getOperationState().getRestoreId())
-                    .setResumesTraining(true)
-                    .build());
-        }
     }
 
     void stop() {
         results.forEach(result -> result.completeExceptionally(new TuvaluException(
                 ErrorCode.UNAVAILABLE, "The ownership of shard %d has ended".formatted(copy.getShard()))));
-    }
-
-    private CompletableFuture<RestoreRowsResponse> addOperation(RowOperation operation) {
-        inbox.addUnloggedOperation(operation);
-        results.add(new CompletableFuture<>());
-        return results.getLast();
     }
 
     /** Only a checkpoint frees a delta log, so one of every shard must still fit. The other shards are assumed to resemble this one. */

@@ -247,7 +247,7 @@ final class ShardOwner {
     }
 
     private long computeDueNanos() {
-        if (cutHold.isStepDue() || hasOutdatedBuilder()) {
+        if (cutHold.isStepDue()) {
             return lastStepNanos;
         }
         boolean hasOperation = inbox.hasDueOperation();
@@ -325,7 +325,6 @@ final class ShardOwner {
             builder = currentBuilder.get();
         }
         Step step = next.build();
-        inbox.recordBuiltStep(step);
         cutHold.recordBuiltStep();
         int headReadCount = headReads.size();
         boolean hasEvents = !eventPushNanos.isEmpty();
@@ -344,12 +343,6 @@ final class ShardOwner {
         drainInbox();
     }
 
-    /** Pushes of a new schema wait for the step after which the builder is replaced. */
-    @SuppressWarnings("ReferenceEquality") // There is one builder per configuration.
-    private boolean hasOutdatedBuilder() {
-        return builder != currentBuilder.get();
-    }
-
     private boolean hasGradients() {
         return !eventPushNanos.isEmpty() || denseSchedule.isDeferring();
     }
@@ -359,7 +352,6 @@ final class ShardOwner {
                 && hasGradients()
                 && !inbox.hasDueOperation()
                 && !cutHold.isStepDue()
-                && !hasOutdatedBuilder()
                 && !builder.isFull()) {
             return denseSchedule.tryDeferStep(
                     dense.getEncodedNetwork().size(),

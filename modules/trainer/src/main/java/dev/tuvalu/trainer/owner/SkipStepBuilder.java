@@ -12,7 +12,6 @@ import dev.tuvalu.table.skip.SkipEncoder;
 import dev.tuvalu.table.skip.SkipRetention;
 import dev.tuvalu.table.skip.SkipStore;
 import dev.tuvalu.table.skip.SwipeList;
-import dev.tuvalu.table.skip.UpdatedRows;
 import dev.tuvalu.trainer.TrainerContext;
 import java.util.Optional;
 
@@ -37,21 +36,14 @@ final class SkipStepBuilder {
     }
 
     /** {@code step} still has the previous step's expiry scan, and {@code rowCapacity} limits the shard's rows in memory. */
-    void addSwipes(
-            Step.Builder step,
-            SwipeList swipes,
-            UpdatedRows updatedRows,
-            ExpiryScan nextScan,
-            long rowCapacity,
-            long nowNanos) {
+    void addSwipes(Step.Builder step, SwipeList swipes, ExpiryScan nextScan, long rowCapacity, long nowNanos) {
         var retention = new SkipRetention(
                 ttlMillis,
                 step.getExpiryScan().getClockMillis(),
                 nextScan.getClockMillis(),
                 rowCapacity,
                 maxMemoryBytes);
-        setChanges(
-                step, encoder.encodeSwipes(store, swipes, updatedRows, SwipeTime.readTime(clock, nowNanos), retention));
+        setChanges(step, encoder.encodeSwipes(store, swipes, SwipeTime.readTime(clock, nowNanos), retention));
     }
 
     /** Returns true if {@code step} only removes a part of the replaced range's records, and the operation needs a further step. */

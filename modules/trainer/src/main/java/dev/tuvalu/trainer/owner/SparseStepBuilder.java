@@ -1,6 +1,5 @@
 package dev.tuvalu.trainer.owner;
 
-import com.google.common.primitives.UnsignedBytes;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.api.v1.RowOperation;
@@ -26,7 +25,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter.MeterProvider;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the steps of a sparse shard: one optimizer update per changed row, and the tombstones that are due. */
@@ -58,10 +56,10 @@ final class SparseStepBuilder implements StepBuilder {
         this.state = state;
         this.schema = context.getSchema();
         this.loop = loop;
-        this.accumulator = new GradientAccumulator(schema, context.modelSettings());
+        this.accumulator = new GradientAccumulator(context.getSchema(), context.modelSettings());
         var tableSettings = TableSettings.fromConfig(context.node().config());
-        this.encoder = new StepEncoder(schema, tableSettings);
-        this.operationEncoder = new OperationEncoder(schema, tableSettings);
+        this.encoder = new StepEncoder(context.getSchema(), tableSettings);
+        this.operationEncoder = new OperationEncoder(context.getSchema(), tableSettings);
         this.skips = new SkipStepBuilder(context, state.getTable().getSkipStore());
         this.loader = new DormantLoader(schema, loop.getRandom());
         this.ageProvedNanos = () -> context.proofsByShard().apply(shard).ageProvedNanos();
@@ -76,18 +74,6 @@ final class SparseStepBuilder implements StepBuilder {
                 .description("Encoded size of the row changes that each replica receives")
                 .baseUnit("bytes")
                 .register(context.getMetrics());
-    }
-
-    @Override
-    public boolean canAddGradients(int fieldCount) {
-        return fieldCount <= schema.getFieldCount();
-    }
-
-    @Override
-    public boolean canApplyOperation(RowOperation operation) {
-        return Stream.of(operation.getWrittenRows().getKeys(), operation.getDeletedKeys(), operation.getAnnouncedKeys())
-                .map(keys -> keys.getFeatures().toByteArray())
-                .allMatch(features -> features.length == 0 || UnsignedBytes.max(features) < schema.getFeatureCount());
     }
 
     @Override
@@ -137,7 +123,6 @@ final class SparseStepBuilder implements StepBuilder {
         skips.addSwipes(
                 step,
                 accumulator.getSwipes(),
-                encoder.listUpdatedRows(accumulator),
                 encoder.getExpiryScan(),
                 Math.min(maxShardRows, Math.min(getRowCapacity(step), getMemoryCapacity())),
                 loop.getNanos());

@@ -16,12 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Collects the accepted gradients of one shard and computes its next step from the committed state. */
 interface StepBuilder {
 
-    /** Returns false for gradients of a later schema than this builder's; see {@code Push.field_count}. */
-    boolean canAddGradients(int fieldCount);
-
-    /** Returns false for an operation that needs a later schema than this builder's. */
-    boolean canApplyOperation(RowOperation operation);
-
     void addGradients(ByteString gradients);
 
     /** Returns whether the next step has no capacity for more gradients. */

@@ -1,19 +1,17 @@
 package dev.tuvalu.trainer.worker;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.core.cluster.ClusterClock;
 import dev.tuvalu.core.data.EventBatch;
 import dev.tuvalu.core.data.RowOperations;
-import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.FreshnessStage;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.model.ModelSettings;
-import dev.tuvalu.model.learning.PredictionRecorder;
+import dev.tuvalu.model.learning.QualityMonitor;
 import dev.tuvalu.model.learning.TrainingBatch;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.shard.read.MemoryRowReader;
@@ -28,7 +26,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Turns the entries of one {@link EventFeed} into ranges: cut a batch, pull its rows, compute, and wait for the commit.
  *
  * <p>A few batches overlap. Their entries may be provisional, so a range goes to the pusher only once its last entry is
- * committed, and in log order. Whatever is still here when the feed ends is discarded with it. Confined to its scope, except that
- * {@link #runStage} may pass one batch to another loop.
+ * committed, and in log order. Whatever is still here when the feed ends is discarded with it. Confined to its scope.
  */
 final class BatchPipeline {
 
@@ -49,16 +45,12 @@ final class BatchPipeline {
 
     /** The reusable buffers of one batch, and its result. */
     private final class Batch {
-        final Schema batchSchema = schema;
         final ModelSettings modelSettings = context.modelSettings();
-        final EventBatch events = new EventBatch(schema);
-        final TrainingBatch training = new TrainingBatch(schema, modelSettings);
-        final RowRead read = new RowRead(schema, training.getKeys(), training.getRows());
+        final TrainingBatch training = new TrainingBatch(context.getSchema(), modelSettings);
+        final RowRead read = new RowRead(context.getSchema(), training.getKeys(), training.getRows());
 
         /** The buffers never shrink, so a batch is reused only under the same limit. */
         final BatchSize sizeLimit = maxBatchSize;
-
-        List<Integer> omittedShards = List.of();
 
         @Nullable
         ComputedRange range;
@@ -68,7 +60,7 @@ final class BatchPipeline {
     private final EventLoop scope;
     private final EventFeed feed;
     private final GradientPusher pusher;
-    private final PredictionRecorder quality;
+    private final QualityMonitor quality;
     private final MemoryRowReader localRowReader;
     private final PeerRowReader rowReader;
 
@@ -77,6 +69,7 @@ final class BatchPipeline {
 
     private final BatchTicker ticker = new BatchTicker();
     private final Backoff pullRetryDelays;
+    private final EventBatch events;
 
     private final Deque<Batch> batchesInFlight = new ArrayDeque<>();
     private final Deque<Batch> idleBatches = new ArrayDeque<>();
@@ -84,19 +77,13 @@ final class BatchPipeline {
     private final Timer pullStage;
     private final Timer computeStage;
     private final Counter computedEvents;
-    private Schema schema;
-
     private LogPosition nextPosition;
     private BatchSize maxBatchSize = BatchSize.ZERO;
     private boolean tickScheduled;
 
     /** Creates a pipeline whose feed starts at the pusher's end offset. */
     BatchPipeline(
-            TrainerContext context,
-            EventLoop scope,
-            EventFeed feed,
-            GradientPusher pusher,
-            PredictionRecorder quality) {
+            TrainerContext context, EventLoop scope, EventFeed feed, GradientPusher pusher, QualityMonitor quality) {
         this.context = context;
         this.scope = scope;
         this.feed = feed;
@@ -107,7 +94,7 @@ final class BatchPipeline {
         this.rowReader = context.createRowReader(scope, Duration.ZERO);
         this.overdueRowReader = context.createRowReader(scope, OVERDUE_TIMEOUT_PER_KEY);
         this.pullRetryDelays = new Backoff(MIN_PULL_RETRY_DELAY, MAX_PULL_RETRY_DELAY, scope.getRandom());
-        this.schema = context.getSchema();
+        this.events = new EventBatch(context.getSchema());
 
         this.workerStage = FreshnessStage.WORKER.createTimer(context.getMetrics());
         this.pullStage = FreshnessStage.PULL.createTimer(context.getMetrics());
@@ -132,11 +119,9 @@ final class BatchPipeline {
             maxBatchSize = limit;
             idleBatches.clear();
         }
-        schema = context.getSchema();
         releaseBatches();
         while (batchesInFlight.size() < pusher.getBudget().maxBatchesInFlight()
                 && !pusher.isFull()
-                && canRead(feed.peekEntry())
                 && ticker.tryCutBatch(clock.getTick(scope.getNanos(), interval), classifyQueue())) {
             cutBatch();
             releaseBatches();
@@ -149,11 +134,6 @@ final class BatchPipeline {
                 advanceBatches();
             });
         }
-    }
-
-    /** An entry of a later schema waits for the placement that has that schema. */
-    private boolean canRead(@Nullable QueuedEntry entry) {
-        return entry == null || Iterables.all(entry.batches(), schema::canRead);
     }
 
     private Queued classifyQueue() {
@@ -172,18 +152,12 @@ final class BatchPipeline {
         long startNanos = scope.getNanos();
         LogPosition fromPosition = nextPosition;
         LogPosition endPosition = pusher.findNextWatermark(fromPosition);
-        idleBatches.removeIf(
-                idle -> !idle.batchSchema.equals(schema) || !idle.modelSettings.equals(context.modelSettings()));
-        Batch batch = idleBatches.isEmpty() ? new Batch() : idleBatches.pop();
-        EventBatch events = batch.events;
         events.clear();
         QueuedEntry first = feed.peekEntry();
         Token predecessors = first == null ? Token.EMPTY : first.predecessors();
         ByteString operation = first == null ? ByteString.EMPTY : first.getOperation();
-        boolean isAlone = first != null && first.endsRange();
-        batch.omittedShards = first == null ? List.of() : first.getOmittedShards();
         for (QueuedEntry queued = feed.peekEntry();
-                queued != null && endPosition.isAfter(nextPosition) && canRead(queued);
+                queued != null && endPosition.isAfter(nextPosition);
                 queued = feed.peekEntry()) {
             if (events.getSize() > 0
                     && new BatchSize(events.getSize(), events.countIds())
@@ -191,46 +165,38 @@ final class BatchPipeline {
                             .exceedsLimit(maxBatchSize)) {
                 break;
             }
-            if (nextPosition.isAfter(fromPosition) && (queued.startsRange() || isAlone)) {
+            if (nextPosition.isAfter(fromPosition) && (queued.startsRange() || !operation.isEmpty())) {
                 break;
             }
-            if (!takeEvents(queued, endPosition, events)) {
+            if (!takeEvents(queued, endPosition)) {
                 break;
             }
             feed.removeEntry();
             if (queued.getEventCount() > 0) {
                 workerStage.record(startNanos - queued.arrivalNanos(), TimeUnit.NANOSECONDS);
-                context.backlog().recordWait(startNanos, startNanos - queued.arrivalNanos());
             }
         }
+        idleBatches.removeIf(idle -> !idle.modelSettings.equals(context.modelSettings()));
+        Batch batch = idleBatches.isEmpty() ? new Batch() : idleBatches.pop();
+        batch.training.prepareEvents(events);
         batchesInFlight.add(batch);
         var range = new ComputedRange(
-                fromPosition,
-                nextPosition,
-                new ArrayList<>(),
-                !operation.isEmpty(),
-                predecessors,
-                ticker.getTick(),
-                schema.getFieldCount());
+                fromPosition, nextPosition, new ArrayList<>(), !operation.isEmpty(), predecessors, ticker.getTick());
         if (range.isOperation()) {
             RowOperations.splitOperation(context.getSchema(), EventEntryCodec.decodeOperation(operation))
                     .forEach(part -> range.parts().add(part.toByteString()));
         }
         if (events.getSize() == 0) {
-            batch.training.prepareEvents(events);
             batch.range = range;
         } else {
-            Runnable prepareBatch = () -> {
-                batch.training.prepareEvents(events);
-                batch.read.beginPull(startNanos);
-            };
+            batch.read.beginPull(startNanos);
             // In a task of its own, so that a backlog's pushes leave between its batches.
-            scope.execute(() -> runStage(prepareBatch, () -> pullRows(batch, range)));
+            scope.execute(() -> pullRows(batch, range));
         }
     }
 
     /** Adds the entry's next events below {@code endPosition} to the batch, and returns whether they were its last. */
-    private boolean takeEvents(QueuedEntry entry, LogPosition endPosition, EventBatch events) {
+    private boolean takeEvents(QueuedEntry entry, LogPosition endPosition) {
         long offset = nextPosition.offset();
         int fromIndex = nextPosition.eventIndex();
         int toIndex = Comparators.min(
@@ -255,41 +221,23 @@ final class BatchPipeline {
             if (batch.read.isComplete()) {
                 pullRetryDelays.reset();
                 pullStage.record(scope.getNanos() - batch.read.getStartNanos(), TimeUnit.NANOSECONDS);
-                runStage(() -> computeGradients(batch, range), () -> {
-                    batch.range = range;
-                    advanceBatches();
-                });
+                computeGradients(batch, range);
+                advanceBatches();
             } else {
                 scope.schedule(pullRetryDelays.nextDelay(), () -> pullRows(batch, range));
             }
         });
     }
 
-    /**
-     * Runs {@code stage}, which accesses only one batch, and then {@code onFinished} in the scope. While several batches are
-     * uncomputed, the stage runs on any free model loop, so that a backlog is not limited to one core per partition.
-     */
-    private void runStage(Runnable stage, Runnable onFinished) {
-        if (batchesInFlight.stream().filter(batch -> batch.range == null).count() == 1) {
-            stage.run();
-            onFinished.run();
-            return;
-        }
-        context.stageQueue().submitStage(() -> {
-            stage.run();
-            scope.execute(onFinished);
-        });
-    }
-
     private void computeGradients(Batch batch, ComputedRange range) {
         long startNanos = scope.getNanos();
         TrainingBatch training = batch.training;
-        training.computeGradients(batch.read.getNetwork(batch.modelSettings));
+        training.computeGradients(batch.read.getNetwork(context.modelSettings()));
         for (int shard = 0; shard < context.getSchema().shardCount(); shard++) {
             range.parts().add(training.encodeGradients(shard));
         }
         range.parts().add(training.encodeDenseGradient());
-        batch.omittedShards.forEach(shard -> range.parts().set(shard, ByteString.EMPTY));
+        batch.range = range;
         computeStage.record(scope.getNanos() - startNanos, TimeUnit.NANOSECONDS);
         computedEvents.increment(training.getEventCount());
     }

@@ -12,7 +12,6 @@ import java.util.OptionalLong;
  * @param parts the gradients or the operation by shard; empty if the entries hold neither
  * @param predecessors see {@code Push.after_offsets}
  * @param tick see {@code Push.tick}
- * @param fieldCount see {@code Push.field_count}
  */
 record ComputedRange(
         LogPosition fromPosition,
@@ -20,5 +19,4 @@ record ComputedRange(
         List<ByteString> parts,
         boolean isOperation,
         Token predecessors,
-        OptionalLong tick,
-        int fieldCount) {}
+        OptionalLong tick) {}

@@ -34,20 +34,9 @@ final class EventFeed {
             return batches.isEmpty() ? ByteString.EMPTY : ControlRecords.getRowOperation(batches.getFirst());
         }
 
-        List<Integer> getOmittedShards() {
-            return batches.isEmpty()
-                    ? List.of()
-                    : batches.getFirst().getRetraining().getOmittedShardsList();
-        }
-
-        /** Returns whether the entry is a range of its own. */
-        boolean endsRange() {
-            return !getOperation().isEmpty() || !getOmittedShards().isEmpty();
-        }
-
         /** Returns whether a range must start here, because its predecessors may wait for the preceding entries. */
         boolean startsRange() {
-            return !predecessors.isEmpty() || endsRange();
+            return !predecessors.isEmpty() || !getOperation().isEmpty();
         }
     }
 

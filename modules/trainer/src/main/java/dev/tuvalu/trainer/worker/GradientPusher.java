@@ -104,13 +104,6 @@ final class GradientPusher {
     }
 
     boolean isFull() {
-        // Gradients of the rows that a rollback is replacing would be stale. A shard that has not paused may need more
-        // ranges.
-        if (getRestoreState().getPaused()
-                && channels.stream()
-                        .allMatch(channel -> channel.getProgress().getRestore().getPaused())) {
-            return true;
-        }
         long limitBytes = budget.resendBufferBytes();
         for (int shard = 0; shard < channels.size(); shard++) {
             PushChannel channel = channels.get(shard);
@@ -134,7 +127,6 @@ final class GradientPusher {
         Push.Builder push = Push.newBuilder()
                 .setFromPosition(range.fromPosition().encodePosition())
                 .setToPosition(range.toPosition().encodePosition())
-                .setFieldCount(range.fieldCount())
                 .setReleasedNanos(
                         context.cluster().getClock().convertNanos(context.node().getNanos()))
                 .setBatchBytes(

@@ -112,12 +112,7 @@ public final class Worker {
                 partition,
                 pusher.getEndPosition().orElseThrow().offset(),
                 trainedOffset);
-        pipeline = new BatchPipeline(
-                context,
-                events.getAttempt(),
-                feed,
-                pusher,
-                quality.createRecorder(partition, context.node()::getNanos));
+        pipeline = new BatchPipeline(context, events.getAttempt(), feed, pusher, quality.getMonitor());
     }
 
     private void retryEvents() {

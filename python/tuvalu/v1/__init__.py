@@ -1,1 +1,0 @@
-"""The protobuf messages of the API, which the build generates."""
