@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tuvalu</groupId>
   <artifactId>tuvalu-parent</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>Tuvalu</name>
   <description>Online learning with exactly-once training and incremental serving.</description>

@@ -19,7 +19,7 @@ public final class ClusterVersions {
     public static final int MIN_VERSION = 1;
 
     /** The version of a new cluster. */
-    public static final int MAX_VERSION = 1;
+    public static final int MAX_VERSION = 2;
 
     public static final Release OWN_RELEASE = Release.newBuilder()
             .setName(Objects.requireNonNullElse(
