@@ -51,6 +51,33 @@ class CommandLineIT {
     }
 
     @Test
+    void usesItsOwnLogConfigurationInAnyDirectoryOrder() throws IOException {
+        Path home = CommandResult.LAUNCHER.resolve("../..").normalize();
+        Path libraries = Files.createDirectory(directory.resolve("lib"));
+        for (Path jar : MoreFiles.listFiles(home.resolve("lib"))) {
+            Files.createSymbolicLink(libraries.resolve(jar.getFileName()), jar);
+            // That jar also has a log4j2.xml. One of so many links is almost certainly listed before Tuvalu's jar.
+            if (jar.getFileName().toString().startsWith("bookkeeper-server")) {
+                for (int index = 0; index < 200; index++) {
+                    Files.createSymbolicLink(libraries.resolve(index + ".jar"), jar);
+                }
+            }
+        }
+        Files.createSymbolicLink(directory.resolve("libexec"), home.resolve("libexec"));
+        Path launcher = Files.createDirectory(directory.resolve("bin")).resolve("tuvalu");
+        Files.copy(CommandResult.LAUNCHER, launcher);
+        Path events =
+                Files.writeString(directory.resolve("events.csv"), "user,clip,author,category,action\n1,2,3,4,skip\n");
+        var builder = new ProcessBuilder("bash", launcher.toString(), "evaluate", events.toString());
+        builder.environment()
+                .put("TUVALU_LOG_FILE", directory.resolve("command.log").toString());
+
+        runProcess(builder).assertSuccess();
+
+        assertThat(directory.resolve("command.log")).exists();
+    }
+
+    @Test
     void initCreatesPrivateCredentialsAndKeepsExistingOnes() throws IOException {
         Path secretFile = directory.resolve("credentials/cluster-secret");
         runTuvalu("init", "--dir", secretFile.getParent()).assertSuccess();

@@ -1,0 +1,9 @@
+# Nodes used BookKeeper's log configuration
+
+After the version changed to 0.3.0, `scripts/test-disk-faults` reported no torn record in any trial. The records were there, but the nodes had written no `.log` file.
+They logged every library's INFO lines to standard output, without rotation.
+
+BookKeeper's jar has a `log4j2.xml` too, and the JVM expands `lib/*` in the directory's order. On ext4 that order follows a hash of the names,
+so it changes with the version, and with each file system's hash seed. Earlier releases had this defect on some machines.
+
+`bin/tuvalu` now puts its own jar first. `CommandLineIT.usesItsOwnLogConfigurationInAnyDirectoryOrder` tests it.
