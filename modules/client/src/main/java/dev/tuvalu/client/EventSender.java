@@ -30,11 +30,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Groups single events into batches. A batch is sent when it is full, or when its first event is as old as linger. */
 public final class EventSender implements AutoCloseable {
-    /** Flushes wait for {@code reported}, which completes only after every caller's copy of its action's token. */
-    private record Batch(
-            EventBatchBuilder events,
-            Map<String, CompletableFuture<Token>> tokensByAction,
-            CompletableFuture<Void> reported) {}
+    /** Not a record, because it changes while it is an element of a hash set. */
+    private static final class Batch {
+        final EventBatchBuilder events;
+        final Map<String, CompletableFuture<Token>> tokensByAction = new HashMap<>();
+
+        /** Flushes wait for this, which completes only after every caller's copy of its action's token. */
+        final CompletableFuture<Void> reported = new CompletableFuture<>();
+
+        Batch(EventBatchBuilder events) {
+            this.events = events;
+        }
+    }
 
     private final TuvaluClient client;
     private final List<String> features;
@@ -45,6 +52,7 @@ public final class EventSender implements AutoCloseable {
     private final long lingerNanos;
     private final Set<Batch> unacknowledged = ConcurrentHashMap.newKeySet();
     private @Nullable Batch openBatch;
+    private ClientRuntime.@Nullable Timer lingerTimer;
     private boolean closed;
 
     /** Creates a sender whose events list their IDs in the order of {@code features}. That list may omit optional features. The sender does not own the client. */
@@ -104,16 +112,16 @@ public final class EventSender implements AutoCloseable {
         CompletableFuture<Token> token;
         synchronized (this) {
             checkState(!closed, "The sender is closed");
-            EventBatchBuilder events = openBatch == null ? new EventBatchBuilder(features) : openBatch.events();
+            EventBatchBuilder events = openBatch == null ? new EventBatchBuilder(features) : openBatch.events;
             addEvent.accept(events);
             if (openBatch == null) {
                 openBatch = createBatch(events);
             }
             batch = openBatch;
-            token = batch.tokensByAction()
+            token = batch.tokensByAction
                     .computeIfAbsent(action, ignored -> new CompletableFuture<>())
                     .copy();
-            isFull = batch.events().getEventCount() == maxBatchEvents && detachBatch(batch);
+            isFull = batch.events.getEventCount() == maxBatchEvents && detachBatch(batch);
         }
         if (isFull) {
             sendBatch(batch);
@@ -127,11 +135,10 @@ public final class EventSender implements AutoCloseable {
         Batch batch;
         synchronized (this) {
             result = CompletableFuture.allOf(
-                    unacknowledged.stream().map(Batch::reported).toArray(CompletableFuture[]::new));
+                    unacknowledged.stream().map(pending -> pending.reported).toArray(CompletableFuture[]::new));
             batch = openBatch;
-            openBatch = null;
         }
-        if (batch != null) {
+        if (batch != null && detachBatch(batch)) {
             sendBatch(batch);
         }
         return result;
@@ -208,8 +215,8 @@ public final class EventSender implements AutoCloseable {
     }
 
     private Batch createBatch(EventBatchBuilder events) {
-        var batch = new Batch(events, new HashMap<>(), new CompletableFuture<>());
-        client.getRuntime().scheduleTask(lingerNanos, () -> {
+        var batch = new Batch(events);
+        lingerTimer = client.getRuntime().scheduleTask(lingerNanos, () -> {
             if (detachBatch(batch)) {
                 sendBatch(batch);
             }
@@ -223,17 +230,20 @@ public final class EventSender implements AutoCloseable {
         boolean isOpen = batch.equals(openBatch);
         if (isOpen) {
             openBatch = null;
+            // The timer's task would keep the batch in memory.
+            Objects.requireNonNull(lingerTimer).cancel();
+            lingerTimer = null;
         }
         return isOpen;
     }
 
     /** An action that was removed after its events were added fails only those. */
     private void sendBatch(Batch batch) {
-        SendEventsRequest request = batch.events().build(UUID.randomUUID().toString());
+        SendEventsRequest request = batch.events.build(UUID.randomUUID().toString());
         Topology current = client.getTopology();
         Predicate<String> isValid =
                 action -> action.equals(EventOutcomes.NO_ACTION) || current.containsActionLabels(action);
-        Collection<Map<String, CompletableFuture<Token>>> parts = batch.tokensByAction().entrySet().stream()
+        Collection<Map<String, CompletableFuture<Token>>> parts = batch.tokensByAction.entrySet().stream()
                 .collect(Collectors.groupingBy(
                         entry -> isValid.test(entry.getKey()),
                         Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)))
@@ -243,12 +253,13 @@ public final class EventSender implements AutoCloseable {
                         parts.size() == 1 ? request : BatchFilter.selectEvents(request, tokens::containsKey), tokens))
                 .toArray(CompletableFuture[]::new);
         var unused = CompletableFuture.allOf(reports).whenComplete((ignored, error) -> {
-            if (error == null) {
-                batch.reported().complete(null);
-            } else {
-                batch.reported().completeExceptionally(Objects.requireNonNull(error.getCause()));
-            }
+            // A flush that follows this batch's failure must not report it again.
             unacknowledged.remove(batch);
+            if (error == null) {
+                batch.reported.complete(null);
+            } else {
+                batch.reported.completeExceptionally(Objects.requireNonNull(error.getCause()));
+            }
         });
     }
 

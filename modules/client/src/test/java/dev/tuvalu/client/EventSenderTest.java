@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -199,6 +200,33 @@ class EventSenderTest {
                     .withThrowableThat()
                     .havingCause()
                     .hasFieldOrPropertyWithValue("code", ErrorCode.INTERNAL);
+        }
+    }
+
+    @Test
+    void flushAfterAReportedFailureCoversOnlyLaterEvents() {
+        ingest.errorCode = ErrorCode.INTERNAL;
+        try (var sender = new EventSender(client, FEATURES, 100, LONG_LINGER)) {
+            var _ = sender.sendEvent("view", 1, 10);
+            assertThat(sender.flushEvents()).failsWithin(TIMEOUT);
+            ingest.errorCode = null;
+
+            var _ = sender.sendEvent("view", 2, 20);
+
+            assertThat(sender.flushEvents()).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    void releasesASavedBatchBeforeItsLingerEnds() {
+        try (var sender = new EventSender(client, FEATURES, 1, LONG_LINGER)) {
+            var token = new WeakReference<>(sender.sendEvent("view", 1, 10).join());
+
+            await().atMost(TIMEOUT).until(() -> {
+                System.gc();
+                return token.refersTo(null);
+            });
+            assertThat(sender.flushEvents()).isCompleted();
         }
     }
 
