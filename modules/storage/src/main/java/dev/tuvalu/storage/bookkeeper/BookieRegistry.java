@@ -150,7 +150,16 @@ public final class BookieRegistry extends ZKMetadataBookieDriver {
                 } catch (Exception e) {
                     throw new BookieException.MetadataStoreException(e);
                 }
-                super.registerBookie(bookie, readOnly, MachineAwarePlacement.addMachine(info, machine));
+                BookieServiceInfo infoWithMachine = MachineAwarePlacement.addMachine(info, machine);
+                try {
+                    super.registerBookie(bookie, readOnly, infoWithMachine);
+                } catch (BookieException e) {
+                    if (!(e.getCause() instanceof KeeperException.NodeExistsException)) {
+                        throw e;
+                    }
+                    // The client has repeated a creation whose response was lost. This call finds that znode.
+                    super.registerBookie(bookie, readOnly, infoWithMachine);
+                }
             }
 
             @Override

@@ -25,6 +25,7 @@ import javax.security.sasl.SaslException;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.DataNode;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -262,8 +263,10 @@ final class GuardedQuorumPeer extends QuorumPeer {
      */
     long identifyCluster() {
         if (guard.hasServed() || getRecordedCounter(getMyId()) > 0) {
-            listTopLevelNames().stream()
-                    .map(name -> database.getNode("/" + name))
+            // A leader's snapshot replaces the tree at any time. The new one lists no znode until it has all of them.
+            DataTree tree = database.getDataTree();
+            listTopLevelNames(tree).stream()
+                    .map(name -> tree.getNode("/" + name))
                     .filter(znode -> znode != null && znode.stat.getCzxid() > 0)
                     .min(Comparator.comparingLong(znode -> znode.stat.getCzxid()))
                     .ifPresent(znode -> clusterCreationMillis = znode.stat.getCtime());
@@ -271,9 +274,9 @@ final class GuardedQuorumPeer extends QuorumPeer {
         return clusterCreationMillis;
     }
 
-    private List<String> listTopLevelNames() {
+    private static List<String> listTopLevelNames(DataTree tree) {
         try {
-            return database.getChildren("/", null, null);
+            return tree.getChildren("/", null, null);
         } catch (KeeperException.NoNodeException _) {
             return List.of();
         }

@@ -7,11 +7,15 @@ import dev.tuvalu.storage.disk.DiskRecord;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.DataNode;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GuardedQuorumPeerTest {
     @TempDir
@@ -30,6 +34,36 @@ class GuardedQuorumPeerTest {
         database.getDataTree().createNode("/ledgers", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, 2, 2_000);
 
         assertThat(peer.identifyCluster()).isEqualTo(1_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/tuvalu, /ledgers", "/ledgers, /tuvalu"})
+    void identifiesTheClusterWhenASnapshotReplacesTheTreeMeanwhile(String olderPath, String youngerPath)
+            throws Exception {
+        var record = DiskRecord.createInitial("coordinator-0", "").withProgress(10, false);
+        var guard = new VotingGuard(3, Optional.of(record), true, false, Ticker.systemTicker());
+        var peer = new GuardedQuorumPeer(guard, new RunRegistry(directory), "/tuvalu", () -> {});
+        var database = new ZKDatabase(null) {
+            @Override
+            public DataTree createDataTree() {
+                return new DataTree() {
+                    @Override
+                    public DataNode getNode(String path) {
+                        if (path.equals(youngerPath)) {
+                            clear();
+                        }
+                        return super.getNode(path);
+                    }
+                };
+            }
+        };
+        peer.setZKDatabase(database);
+        DataTree tree = database.getDataTree();
+        tree.createNode(olderPath, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, 1, 1_000);
+        tree.createNode(youngerPath, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, 2, 2_000);
+
+        assertThat(peer.identifyCluster()).isEqualTo(1_000);
+        assertThat(database.getDataTree()).isNotSameAs(tree);
     }
 
     @Test
