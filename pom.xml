@@ -235,7 +235,7 @@
         <version>3.6.1</version>
         <configuration>
           <!-- Each fork's heap could otherwise grow to a quarter of the machine's memory. -->
-          <argLine>${runtime.flags} -XX:ErgoHeapSizeLimit=12g</argLine>
+          <argLine>${runtime.flags} -XX:ErgoHeapSizeLimit=8g</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- Most test classes are single-threaded, and a module's tests delay the build of its dependents. -->

@@ -60,7 +60,7 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <argLine>${runtime.flags} --add-opens=java.base/java.io=ALL-UNNAMED</argLine>
+          <argLine>${runtime.flags} -XX:ErgoHeapSizeLimit=4g --add-opens=java.base/java.io=ALL-UNNAMED</argLine>
           <forkCount>0.22C</forkCount>
           <environmentVariables>
             <!-- Several clusters run at once, and each of their nodes could otherwise grow to 2 GB. -->

@@ -47,8 +47,8 @@ final class CutTraffic implements AutoCloseable {
     private static final int BATCH_SIZE = 20;
     private static final int AUTHOR_COUNT = 50;
 
-    /** However slowly the test runs, it creates at most 480,000 rows, so that its cluster evicts none. */
-    private static final int MAX_ACTION_COUNT = 4000;
+    /** However slowly the test runs, it creates at most 960,000 rows, so that its cluster evicts none. */
+    private static final int MAX_ACTION_COUNT = 8000;
 
     /** A record's ID is {@code (partition + 1) << 32 | offset}, and that of a direct event is its index. */
     private static final int PARTITION_SHIFT = 32;
@@ -68,8 +68,8 @@ final class CutTraffic implements AutoCloseable {
     CutTraffic(TestCluster cluster, KafkaBroker broker) throws IOException {
         client = cluster.connectClient();
         producer = broker.createProducer(Map.of());
-        repeatAction(Duration.ofMillis(40), this::sendBatch);
-        repeatAction(Duration.ofMillis(40), this::sendRecords);
+        repeatAction(Duration.ofMillis(20), this::sendBatch);
+        repeatAction(Duration.ofMillis(20), this::sendRecords);
         repeatAction(Duration.ofMillis(100), this::deleteUser);
     }
 

@@ -3,89 +3,34 @@ package dev.tuvalu.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import dev.tuvalu.cli.local.LocalNode;
 import dev.tuvalu.cli.local.NodeProbe;
 import dev.tuvalu.cli.local.NodeRole;
-import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.NodeClient;
-import dev.tuvalu.client.TuvaluClient;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
-import org.junit.jupiter.api.AutoClose;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The verdict of one real cluster in a series of failures, on a status page that is opened after each failure, and in the
- * commands. Each state is saved as target/health-STATE.png.
+ * commands.
  */
-@Timeout(900)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class HealthIT {
-    @AutoClose
-    private static TestCluster cluster;
-
-    @AutoClose
-    private static Browser browser;
-
+class HealthIT extends HealthFixture {
     @BeforeAll
-    static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
-        browser = new Browser();
-        cluster = TestCluster.startCluster(
-                directory.resolve("cluster"),
-                "--set=cluster.shards=4",
-                "--replicas=3",
-                "--set=serving.scorers=replica-2",
-                "--set=cluster.partitions=2",
-                "--set=table.segments=4",
-                "--set=table.max_memory=8MiB",
-                "--set=table.max_disk=0",
-                "--set=node.max_warm_up=0s",
-                "--set=storage.repair_delay=2s");
-        sendEvents(0, 1000);
-    }
-
-    @Test
-    @Order(0)
-    void throttledReplicaIsShownAsSlowAndStaysReady() throws IOException {
-        try (Closeable _ = cluster.throttleNode("replica-1")) {
-            awaitVerdict("slow-replica", "degraded", "slower than their peers", "replica-1");
-            browser.awaitTexts(".replica .slow", texts -> texts.containsExactly("replica-1"));
-            assertThat(runRemoteStatus())
-                    .containsPattern("replica-1 +slow")
-                    .containsPattern("(\\d+) of \\1 nodes are ready");
-        }
-    }
-
-    @Test
-    @Order(0)
-    void slowZooKeeperLeaderResignsAndTheOthersCommitWithoutIt() throws IOException {
-        LocalNode leader = findZooKeeperLeader();
-        int logOffset = readLog(leader).length();
-        try (Closeable _ = cluster.throttleNode(leader.name())) {
-            await().atMost(Duration.ofMinutes(1))
-                    .untilAsserted(() -> assertThat(readLog(leader).substring(logOffset))
-                            .containsSubsequence("Resigning", "quorum as following"));
-            cluster.pauseNode("replica-1");
-            try {
-                awaitVerdict("slow-coordinator", "degraded", leader.name(), "removed: replica-1");
-            } finally {
-                cluster.resumeNode("replica-1");
-            }
-        }
+    void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+        openCluster(directory);
     }
 
     @Test
@@ -168,9 +113,12 @@ class HealthIT {
         awaitRecovery();
         try (NodeClient replica = cluster.connectNode("replica-0")) {
             assertThat(replica.getStatus().join().getReady()).isTrue();
+            // The node responds for only 2 s after the signal, so the polling starts before it. An exit fails the
+            // future.
+            var unready = CompletableFuture.runAsync(() -> await().atMost(Duration.ofMinutes(1))
+                    .until(() -> !replica.getStatus().join().getReady()));
             cluster.terminateNode("replica-0");
-            await().pollDelay(Duration.ZERO)
-                    .until(() -> !replica.getStatus().join().getReady());
+            unready.join();
         }
 
         browser.awaitTexts(
@@ -258,53 +206,8 @@ class HealthIT {
         assertThat(up.output()).containsPattern("After \\d+ s: ");
     }
 
-    /** Waits for the verdict on a newly opened page, and then in {@code tuvalu status}. */
-    private static void awaitVerdict(String stateName, String verdict, String... reasons) throws IOException {
-        List<String> expectedTexts = Lists.asList("The cluster is " + verdict, reasons);
-        reopenPage();
-        browser.awaitTexts("#verdict", texts -> texts.singleElement().asString().contains(expectedTexts));
-        await().atMost(Duration.ofMinutes(1))
-                .untilAsserted(
-                        () -> assertThat(cluster.runCommand("status").output()).contains(expectedTexts));
-        browser.saveScreenshot("health-" + stateName);
-    }
-
-    private static LocalNode findZooKeeperLeader() throws IOException {
-        for (LocalNode node : cluster.getLocalCluster().listNodes()) {
-            String log = readLog(node);
-            if (log.lastIndexOf("quorum as leading") > log.lastIndexOf("quorum as following")) {
-                return node;
-            }
-        }
-        throw new AssertionError("No coordinator has logged that it leads");
-    }
-
-    private static String readLog(LocalNode node) throws IOException {
-        return Files.readString(cluster.getLocalCluster().getDirectory().resolve("logs/" + node.name() + ".log"));
-    }
-
-    private static void awaitRecovery() throws IOException {
-        reopenPage();
-        browser.awaitHealthyVerdict();
-    }
-
-    private static void reopenPage() throws IOException {
-        browser.openPage("about:blank");
-        browser.openPage(cluster.getNode("replica-0").url() + "/#token="
-                + cluster.getLocalCluster().getEndpoint().apiToken());
-    }
-
-    private static String runRemoteStatus() throws IOException {
-        CommandResult result = CommandResult.runTuvalu(
-                "status",
-                "--url=" + cluster.getNode("replica-0").url(),
-                "--api-token-file=" + cluster.getLocalCluster().getDirectory().resolve("api-token"));
-        result.assertSuccess();
-        return result.output();
-    }
-
     /** Starts one stopped node while the stored configuration has an additional line. */
-    private static void restartWithSetting(String setting, String name) throws IOException {
+    private void restartWithSetting(String setting, String name) throws IOException {
         Path file = cluster.getLocalCluster().getDirectory().resolve("tuvalu.conf");
         String original = Files.readString(file);
         Files.writeString(file, original + "\n" + setting);
@@ -312,16 +215,5 @@ class HealthIT {
         LocalNode node = cluster.getNode(name);
         await().atMost(Duration.ofMinutes(2)).until(() -> NodeProbe.isListening(node));
         Files.writeString(file, original);
-    }
-
-    /** Sends one event per ID, in which every feature has that ID. */
-    private static void sendEvents(int firstId, int eventCount) throws IOException {
-        var batch = new EventBatchBuilder(List.of("user", "clip", "author", "category"));
-        for (int id = firstId; id < firstId + eventCount; id++) {
-            batch.addEvent(id % 2 == 0 ? "like" : "skip", id, id, id, id);
-        }
-        try (TuvaluClient client = cluster.connectClient()) {
-            client.sendEvents(batch.build(UUID.randomUUID().toString())).join();
-        }
     }
 }

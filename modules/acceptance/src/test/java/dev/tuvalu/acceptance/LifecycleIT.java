@@ -79,8 +79,15 @@ class LifecycleIT {
 
     @Test
     @Order(1)
-    void unpacksNativeLibrariesInTheClusterDirectory() {
-        assertThat(directory.resolve("tmp/storage-0")).isDirectoryRecursivelyContaining("glob:**.so");
+    void unpacksNativeLibrariesInTheClusterDirectory() throws IOException {
+        // A library's file is deleted once it is loaded, but its mapping keeps the path.
+        List<String> mappings = Files.readAllLines(
+                Path.of("/proc/%d/maps".formatted(cluster.getNode("storage-0").pid())));
+
+        assertThat(mappings)
+                .filteredOn(line -> line.contains("librocksdbjni"))
+                .isNotEmpty()
+                .allMatch(line -> line.contains(directory.resolve("tmp/storage-0") + "/"));
     }
 
     @Test

@@ -60,7 +60,7 @@ class SnapshotCutIT {
                 "--set=cluster.shards=3",
                 "--set=cluster.partitions=3",
                 "--set=table.segments=16",
-                "--set=table.max_memory=4MiB",
+                "--set=table.max_memory=8MiB",
                 "--set=table.max_disk=256MiB");
         consumers.startConsumer(CutTraffic.TOPIC, "feed");
         traffic = new CutTraffic(cluster, broker);

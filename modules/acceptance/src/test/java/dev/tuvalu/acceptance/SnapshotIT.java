@@ -210,7 +210,13 @@ class SnapshotIT {
     @Test
     @Order(Order.DEFAULT + 2)
     void killedRestoreIsReportedAndPreventsSnapshotsUntilAnotherFinishes() throws Exception {
-        Process restore = CommandResult.prepareTuvalu("restore", snapshot, "--dir", directory.resolve("cluster"))
+        // The pipe has one writer, so the restore verifies that file, begins, and then blocks at its second read.
+        Path blockingCopy = directory.resolve("blocking-copy");
+        String script = "cp -r $0 $1 && rm $1/$2 && mkfifo $1/$2 && { cat $0/$2 >$1/$2 & } >/dev/null 2>&1";
+        CommandResult.runProcess(new ProcessBuilder(
+                        "sh", "-c", script, snapshot.toString(), blockingCopy.toString(), "shard-0.bin"))
+                .assertSuccess();
+        Process restore = CommandResult.prepareTuvalu("restore", blockingCopy, "--dir", directory.resolve("cluster"))
                 .start();
         try (NodeClient trainer = cluster.connectNode("trainer-0")) {
             await().atMost(Duration.ofMinutes(2))

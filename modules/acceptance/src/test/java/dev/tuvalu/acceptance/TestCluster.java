@@ -11,6 +11,7 @@ import dev.tuvalu.cli.local.LocalNode;
 import dev.tuvalu.cli.local.PortRanges;
 import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.client.TuvaluClient;
+import dev.tuvalu.testkit.ProcessThrottle;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -126,19 +127,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** Pauses a node for 300 ms at a time, with short intervals between, until the result is closed. */
     public Closeable throttleNode(String name) throws IOException {
-        // The script has its own session and starts no process, so that a busy machine does not extend the pauses.
-        String script = "until read -t 0; do kill -STOP $0 || exit; read -t 0.3; kill -CONT $0; read -t 0.03; done";
-        Process throttle = new ProcessBuilder(
-                        "setsid",
-                        "bash",
-                        "-c",
-                        script,
-                        String.valueOf(getNode(name).pid()))
-                .start();
-        return () -> {
-            throttle.getOutputStream().close();
-            throttle.onExit().join();
-        };
+        return new ProcessThrottle(getNode(name).pid(), Duration.ofMillis(300));
     }
 
     public void resumeNode(String name) throws IOException {

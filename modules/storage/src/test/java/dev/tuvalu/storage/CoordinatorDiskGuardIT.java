@@ -323,18 +323,28 @@ class CoordinatorDiskGuardIT {
     }
 
     private static void zeroLogFrom(NodeProcess coordinator, String value) throws IOException {
-        Path log = findLastLog(coordinator);
-        byte[] content = Files.readAllBytes(log);
-        Arrays.fill(content, Bytes.indexOf(content, value.getBytes(UTF_8)), content.length, (byte) 0);
-        Files.write(log, content);
+        // An election after the value's write starts another file.
+        for (File log : listLogs(coordinator).reversed()) {
+            byte[] content = Files.readAllBytes(log.toPath());
+            int index = Bytes.indexOf(content, value.getBytes(UTF_8));
+            if (index >= 0) {
+                Arrays.fill(content, index, content.length, (byte) 0);
+                Files.write(log.toPath(), content);
+                return;
+            }
+            Files.delete(log.toPath());
+        }
+        throw new AssertionError("No transaction log has the value " + value);
     }
 
     private static Path findLastLog(NodeProcess coordinator) {
+        return listLogs(coordinator).getLast().toPath();
+    }
+
+    private static List<File> listLogs(NodeProcess coordinator) {
         File directory =
                 coordinator.getDataDirectory().resolve("zookeeper/version-2").toFile();
-        return List.of(FileTxnLog.getLogFiles(directory.listFiles(), 0))
-                .getLast()
-                .toPath();
+        return List.of(FileTxnLog.getLogFiles(directory.listFiles(), 0));
     }
 
     private void writeValue(String value) {

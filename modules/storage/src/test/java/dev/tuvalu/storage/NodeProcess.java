@@ -9,9 +9,11 @@ import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigRenderOptions;
 import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.storage.disk.DiskRecord;
+import dev.tuvalu.testkit.ProcessThrottle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -63,7 +65,9 @@ final class NodeProcess {
         Path configFile = resolveSibling(".conf");
         Config merged = ConfigFactory.parseString(String.join("\n", overrides)).withFallback(config);
         Files.writeString(configFile, merged.root().render(ConfigRenderOptions.concise()));
+        // Linux divides the CPU equally among sessions, and the nodes of a local cluster have one each.
         ProcessBuilder builder = new ProcessBuilder(
+                "setsid",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString());
         builder.command().addAll(JVM_FLAGS);
         builder.command().addAll(List.of(NodeMain.class.getName(), configFile.toString()));
@@ -124,16 +128,7 @@ final class NodeProcess {
 
     /** Lets the process run for 30 ms in every 180, until the result is closed. */
     AutoCloseable limitCpu() throws IOException {
-        Process limiter = new ProcessBuilder(
-                        "sh",
-                        "-c",
-                        "while kill -STOP $0; do sleep 0.15; kill -CONT $0; sleep 0.03; done",
-                        Long.toString(process.pid()))
-                .start();
-        return () -> {
-            limiter.destroyForcibly().waitFor();
-            resume();
-        };
+        return new ProcessThrottle(process.pid(), Duration.ofMillis(150));
     }
 
     void wipeDisk() throws IOException {

@@ -6,11 +6,13 @@ import static dev.tuvalu.storage.TestLedgers.createLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import dev.tuvalu.storage.disk.DiskRecord;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -111,14 +113,23 @@ class StorageCleanStopIT extends StorageNodeFixture {
     private void appendAfterBackup() throws Exception {
         first.stop();
         first.backUpDisk();
+        waitForClientStatus(first, status -> status.getState().equals("missing"));
         first.start().waitUntilReady();
         // The writer must have seen the registration, or it would replace the node.
+        waitForClientStatus(first, status -> status.getState().equals("writable") && !status.getSlow());
         first.waitForCounterIncrement();
         first.waitForCounterIncrement();
         second.stop();
         appendEntries(writer, 100, 200);
         absent.kill();
         first.stop();
+    }
+
+    private void waitForClientStatus(NodeProcess node, Predicate<StorageStatus.Node> condition) {
+        TestCluster.waitUntil(() -> assertThat(ledgers.getStatus().getNodesList())
+                .filteredOn(status -> status.getAddress().equals(TestCluster.HOST + ":" + node.getPort()))
+                .singleElement()
+                .matches(condition));
     }
 
     private void assertRecoveryWaits(String expectedText) {

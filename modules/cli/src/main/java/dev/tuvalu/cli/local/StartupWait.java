@@ -55,15 +55,15 @@ final class StartupWait {
                     return health;
                 }
             }
-            if (stopwatch.elapsed().compareTo(timeout) > 0) {
+            Duration elapsed = stopwatch.elapsed();
+            if (elapsed.compareTo(nextProgress) > 0) {
+                progressListener.accept("After %d s: %s".formatted(elapsed.toSeconds(), describeProgress(nodes)));
+                nextProgress = stopwatch.elapsed().plus(PROGRESS_INTERVAL);
+            }
+            if (elapsed.compareTo(timeout) > 0) {
                 throw new IOException(
                         "The cluster is not ready after %d s: %s The nodes keep running, and their logs are in %s"
                                 .formatted(timeout.toSeconds(), describeProgress(nodes), directory.getLogDirectory()));
-            }
-            if (stopwatch.elapsed().compareTo(nextProgress) > 0) {
-                progressListener.accept(
-                        "After %d s: %s".formatted(stopwatch.elapsed().toSeconds(), describeProgress(nodes)));
-                nextProgress = stopwatch.elapsed().plus(PROGRESS_INTERVAL);
             }
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
