@@ -207,6 +207,7 @@ tests:
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="partition_unavailable"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="shard_unavailable"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="ledgers_under_replicated"}', values: 1+0x60 }
+      - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="ledgers_unavailable"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="restore_incomplete"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="disk_low"}', values: 1+0x60 }
       - { series: 'tuvalu_cluster_unhealthy{instance="a", cause="disk_full"}', values: 1+0x60 }
@@ -232,6 +233,7 @@ tests:
           - { labels: '{alertname="TuvaluRoleUnavailable"}', value: 1 }
           - { labels: '{alertname="TuvaluRecoveryStuck"}', value: 2 }
           - { labels: '{alertname="TuvaluLedgersUnderReplicated"}', value: 1 }
+          - { labels: '{alertname="TuvaluLedgersUnavailable"}', value: 1 }
           - { labels: '{alertname="TuvaluRestoreIncomplete"}', value: 1 }
           - { labels: '{alertname="TuvaluDiskLow"}', value: 1 }
           - { labels: '{alertname="TuvaluDiskFull"}', value: 1 }

@@ -75,6 +75,13 @@ groups:
         annotations:
           summary: A restore has not finished, so the model is partly restored
           runbook: Undoing bad events
+      - alert: TuvaluLedgersUnavailable
+        expr: max by (job) (tuvalu_cluster_unhealthy{cause="ledgers_unavailable"} == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No running storage node has a complete copy of some ledgers
+          runbook: Storage quorum loss
       - alert: TuvaluLedgersUnderReplicated
         expr: max by (job) (tuvalu_cluster_unhealthy{cause="ledgers_under_replicated"} == 1)
         for: 5m

@@ -3,6 +3,8 @@ package dev.tuvalu.monitoring;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.api.v1.PartitionStatus;
 import dev.tuvalu.api.v1.ShardStatus;
@@ -40,15 +42,22 @@ final class ClusterSnapshot {
     private final ClusterView view;
     private final Schema schema;
     private final Map<String, NodeSample> samples;
+    private final List<String> coordinators;
     private final HealthEvaluator evaluator;
 
-    /** {@code samples} is by node name, and {@code controllerError} is as for {@link HealthEvaluator}. */
-    ClusterSnapshot(ClusterView view, Schema schema, Map<String, NodeSample> samples, String controllerError) {
+    /** {@code samples} is by node name, and {@code coordinators} and {@code controllerError} are as for {@link HealthEvaluator}. */
+    ClusterSnapshot(
+            ClusterView view,
+            Schema schema,
+            Map<String, NodeSample> samples,
+            List<String> coordinators,
+            String controllerError) {
         this.view = view;
         this.schema = schema;
         this.samples = samples;
-        this.evaluator =
-                new HealthEvaluator(view, controllerError, member -> getState(member, samples.get(member.getName())));
+        this.coordinators = coordinators;
+        this.evaluator = new HealthEvaluator(
+                view, coordinators, controllerError, member -> getState(member, samples.get(member.getName())));
         addSampledDelays();
     }
 
@@ -56,6 +65,16 @@ final class ClusterSnapshot {
         ClusterHealth.Builder health = evaluator.buildHealth().addAllNodes(evaluator.describeNodes());
         countRows().ifPresent(health::setRowCount);
         return health.build();
+    }
+
+    List<String> listStopRisks(CheckStopRequest request, ServerFaults faults) {
+        return StopCheck.listRisks(
+                view,
+                coordinators,
+                buildHealth(),
+                Maps.transformValues(samples, sample -> sample.getStatus().getStorage()),
+                faults,
+                request);
     }
 
     /** Returns the parts of an overview that need no previous round. Their size is independent of the node count. */

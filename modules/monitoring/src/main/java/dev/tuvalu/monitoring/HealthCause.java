@@ -7,6 +7,7 @@ import dev.tuvalu.core.data.EnumNames;
 public enum HealthCause {
     NO_CONTROLLER(Severity.CRITICAL),
     STORAGE_INSUFFICIENT(Severity.CRITICAL),
+    LEDGERS_UNAVAILABLE(Severity.CRITICAL),
     DISK_FULL(Severity.CRITICAL),
     ROLE_UNAVAILABLE(Severity.CRITICAL),
     PARTITION_UNAVAILABLE(Severity.CRITICAL),

@@ -14,6 +14,7 @@ import dev.tuvalu.core.proto.ClusterRecord;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Problem;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.core.storage.StorageFindings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,6 +36,7 @@ final class HealthEvaluator {
     record Node(String name, Role role, NodeState state, String url, String zone) {}
 
     private final ClusterView view;
+    private final List<String> coordinators;
     private final ClusterRecord record;
     private final List<Node> nodes = new ArrayList<>();
     private final Multimap<HealthCause, String> messages =
@@ -43,11 +45,14 @@ final class HealthEvaluator {
     /**
      * Evaluates {@code view}.
      *
+     * @param coordinators the addresses in {@code cluster.coordinators}
      * @param controllerError why the view may be outdated; empty while an acting controller responds
      * @param getState returns the state of a live member
      */
-    HealthEvaluator(ClusterView view, String controllerError, Function<Member, NodeState> getState) {
+    HealthEvaluator(
+            ClusterView view, List<String> coordinators, String controllerError, Function<Member, NodeState> getState) {
         this.view = view;
+        this.coordinators = coordinators;
         this.record = view.getPlacement().getRecord();
         view.getPlacement().getMembersList().forEach(member -> addMember(member, getState.apply(member)));
         record.getMissingMembersList().forEach(member -> addMember(member, NodeState.MISSING));
@@ -59,9 +64,8 @@ final class HealthEvaluator {
         }
         if (view.getPlacement().hasRecord()) {
             checkNodeStates();
-            new StorageFindings(record.getStorage())
-                    .describeShortage()
-                    .ifPresent(shortage -> messages.put(HealthCause.STORAGE_INSUFFICIENT, shortage));
+            checkCoordinators();
+            checkStorage();
             checkRoles();
             checkDrains();
             record.getProblemsList().forEach(this::addProblem);
@@ -124,6 +128,31 @@ final class HealthEvaluator {
         }
     }
 
+    /** A coordinator that was removed, or has never joined, still counts toward the size of the quorum. */
+    private void checkCoordinators() {
+        if (listNodes(Role.COORDINATOR).size() < coordinators.size()) {
+            List<String> addresses = new ArrayList<>(coordinators);
+            Iterables.concat(view.getPlacement().getMembersList(), record.getMissingMembersList())
+                    .forEach(member -> addresses.remove(member.getAddress()));
+            messages.put(
+                    HealthCause.NODE_MISSING,
+                    "Listed in cluster.coordinators, but not running as a member: " + joinNames(addresses));
+        }
+    }
+
+    private void checkStorage() {
+        new StorageFindings(record.getStorage())
+                .describeShortage()
+                .ifPresent(shortage -> messages.put(HealthCause.STORAGE_INSUFFICIENT, shortage));
+        long unavailableCount = record.getStorage().getUnavailableLedgerCount();
+        if (unavailableCount > 0) {
+            messages.put(
+                    HealthCause.LEDGERS_UNAVAILABLE,
+                    "Ledgers without a complete copy on a running storage node: %d. %s"
+                            .formatted(unavailableCount, LedgerStore.RECOVERY_ADVICE));
+        }
+    }
+
     /** The absence of a role explains the outages of all its logs. */
     private void checkRoles() {
         if (view.listMembers(Role.INGEST).isEmpty()) {
@@ -156,7 +185,7 @@ final class HealthEvaluator {
             return;
         }
         for (String zone : namesByZone.keySet()) {
-            ZoneLoss.listRisks(view, zone)
+            ZoneLoss.listRisks(view, coordinators, zone)
                     .asMap()
                     .forEach((cause, risks) -> messages.put(
                             cause,

@@ -23,13 +23,15 @@ public final class HealthMonitor {
     private record CachedEvaluator(ClusterView view, String controllerError, HealthEvaluator evaluator) {}
 
     private final Cluster cluster;
+    private final List<String> coordinators;
     private final Supplier<String> controllerError;
     private volatile @Nullable CachedEvaluator cached;
     private volatile MissingQuorum missingQuorum = MissingQuorum.NONE;
 
     /** {@code controllerError} says why this node has no current placement, and is empty if it has one. */
-    public HealthMonitor(Cluster cluster, Supplier<String> controllerError) {
+    public HealthMonitor(Cluster cluster, List<String> coordinators, Supplier<String> controllerError) {
         this.cluster = cluster;
+        this.coordinators = coordinators;
         this.controllerError = controllerError;
     }
 
@@ -78,11 +80,17 @@ public final class HealthMonitor {
         this.missingQuorum = missingQuorum;
     }
 
+    /** Returns the addresses in {@code cluster.coordinators}. */
+    List<String> getCoordinators() {
+        return coordinators;
+    }
+
     boolean isWaitingForQuorum(String address) {
         return missingQuorum.waitingAddresses().contains(address);
     }
 
-    String getControllerError() {
+    /** Returns why this node has no current placement, or the empty string. */
+    public String getControllerError() {
         String error = controllerError.get();
         String explanation = missingQuorum.explanation();
         return error.isEmpty() || explanation.isEmpty() ? error : error + ". " + explanation;
@@ -104,7 +112,8 @@ public final class HealthMonitor {
         if (current == null
                 || !current.view().equals(view)
                 || !current.controllerError().equals(error)) {
-            current = new CachedEvaluator(view, error, new HealthEvaluator(view, error, NodeState::fromMember));
+            current = new CachedEvaluator(
+                    view, error, new HealthEvaluator(view, coordinators, error, NodeState::fromMember));
             cached = current;
         }
         return current.evaluator();

@@ -3,6 +3,7 @@ package dev.tuvalu.monitoring;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
+import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.ClusterHealth;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
@@ -12,6 +13,7 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.monitoring.proto.NodeSample;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -57,17 +59,28 @@ public final class OverviewCollector {
         return CompletableFuture.supplyAsync(this::getCurrentRound, loop).thenCompose(current -> current.health);
     }
 
+    /** Returns the result of {@link StopCheck} from samples that are all requested after this call. */
+    public CompletableFuture<List<String>> listStopRisks(CheckStopRequest request, ServerFaults faults) {
+        return CompletableFuture.supplyAsync(this::startRound, loop)
+                .thenCompose(current -> current.snapshot)
+                .thenApply(snapshot -> snapshot.listStopRisks(request, faults));
+    }
+
     private Round getCurrentRound() {
-        if (round == null || round.isExpired()) {
-            round = new Round();
-            round.requestSamples();
-        }
-        return round;
+        return round == null || round.isExpired() ? startRound() : round;
+    }
+
+    private Round startRound() {
+        var started = new Round();
+        round = started;
+        started.requestSamples();
+        return started;
     }
 
     private final class Round {
         final CompletableFuture<Overview> overview = new CompletableFuture<>();
         final CompletableFuture<ClusterHealth> health = new CompletableFuture<>();
+        final CompletableFuture<ClusterSnapshot> snapshot = new CompletableFuture<>();
         private final ClusterView view = cluster.getView();
         private final long startNanos = loop.getNanos();
         private final Duration refreshInterval = Comparators.max(
@@ -100,10 +113,16 @@ public final class OverviewCollector {
             if (--pendingCount > 0) {
                 return;
             }
-            var snapshot =
-                    new ClusterSnapshot(view, context.schema(), listResponses(), healthMonitor.getControllerError());
-            health.complete(snapshot.buildHealth());
-            overview.complete(snapshot.buildOverview()
+            var collected = new ClusterSnapshot(
+                    view,
+                    context.schema(),
+                    listResponses(),
+                    healthMonitor.getCoordinators(),
+                    healthMonitor.getControllerError());
+            snapshot.complete(collected);
+            health.complete(collected.buildHealth());
+            overview.complete(collected
+                    .buildOverview()
                     .setCollector(context.name())
                     .setRefreshIntervalMs(Math.toIntExact(refreshInterval.toMillis()))
                     .setActivity(computeActivity())

@@ -98,6 +98,7 @@ public final class ProblemDetector {
             for (StorageStatus.Node storageNode : node.getStorage().getNodesList()) {
                 report.getStorageBuilder()
                         .setRepairEpoch(node.getStorage().getRepairEpoch())
+                        .setUnavailableLedgerCount(node.getStorage().getUnavailableLedgerCount())
                         .clearExposedZones()
                         .addAllExposedZones(node.getStorage().getExposedZonesList())
                         .addNodes(storageNode.toBuilder()

@@ -18,15 +18,19 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Decides whether some nodes can stop together without an outage or a risk to data. A pure function. */
-public final class StopCheck {
+final class StopCheck {
     private final ClusterView view;
+    private final List<String> coordinators;
     private final ClusterHealth health;
+    private final ServerFaults faults;
 
     /** The named nodes that are running. */
     private final Set<String> stoppingNames = new TreeSet<>();
@@ -34,14 +38,26 @@ public final class StopCheck {
     /** The nodes that cannot take over: those that are named, stopped, unreachable or leaving. */
     private final Set<String> absentNames = new TreeSet<>();
 
-    /** The storage nodes that are not absent, but that a remaining node suspects. They count as absent. */
+    /** The storage nodes that are not absent, but that a remaining node suspects or that have failed the probe. They count as absent. */
     private final Set<String> suspectedNames = new TreeSet<>();
 
     private final Set<Role> stoppingRoles = EnumSet.noneOf(Role.class);
+
+    /** Includes the roles of named nodes that are already stopped, because the caller may be about to erase their disks. */
+    private final Set<Role> namedRoles = EnumSet.noneOf(Role.class);
+
     private final Survivors survivors;
     private final List<String> risks = new ArrayList<>();
 
-    private StopCheck(ClusterView view, ClusterHealth health, CheckStopRequest request) {
+    private StopCheck(
+            ClusterView view,
+            List<String> coordinators,
+            ClusterHealth health,
+            Map<String, StorageStatus> storageByObserver,
+            ServerFaults faults,
+            CheckStopRequest request) {
+        this.coordinators = coordinators;
+        this.faults = faults;
         this.view = view;
         this.health = health;
         Set<String> unreadyNames = new HashSet<>();
@@ -50,6 +66,9 @@ public final class StopCheck {
             boolean isStopped =
                     state == NodeState.MISSING || request.getStoppedNamesList().contains(node.getName());
             boolean isNamed = request.getNamesList().contains(node.getName());
+            if (isNamed) {
+                namedRoles.add(EnumNames.parseName(Role.class, node.getRole()));
+            }
             if (isNamed && !isStopped) {
                 stoppingNames.add(node.getName());
                 stoppingRoles.add(EnumNames.parseName(Role.class, node.getRole()));
@@ -61,22 +80,49 @@ public final class StopCheck {
             }
         }
         // The requests of a node that stops do not matter. An unreachable one may still write a log.
+        Predicate<String> isRemaining = observer -> !request.getNamesList().contains(observer)
+                && !request.getStoppedNamesList().contains(observer);
         view.getPlacement().getRecord().getStorageSuspicionsList().stream()
-                .filter(suspicion -> !request.getNamesList().contains(suspicion.getObserver())
-                        && !request.getStoppedNamesList().contains(suspicion.getObserver()))
+                .filter(suspicion -> isRemaining.test(suspicion.getObserver()))
                 .forEach(suspicion -> suspectedNames.addAll(suspicion.getStorageNodesList()));
+        storageByObserver.entrySet().stream()
+                .filter(observation -> isRemaining.test(observation.getKey()))
+                .flatMap(observation -> observation.getValue().getNodesList().stream())
+                .filter(node -> node.getSlow() || node.getState().equals("missing"))
+                .forEach(node -> suspectedNames.add(node.getName()));
+        suspectedNames.addAll(faults.stalledStorageNodes());
         suspectedNames.removeAll(absentNames);
+        view.listMembers(Role.COORDINATOR).stream()
+                .filter(coordinator -> faults.nonVotingCoordinators().contains(coordinator.getAddress()))
+                .forEach(coordinator -> unreadyNames.add(coordinator.getName()));
         survivors = new Survivors(
-                view, member -> absentNames.contains(member.getName()) || unreadyNames.contains(member.getName()));
+                view,
+                coordinators,
+                member -> absentNames.contains(member.getName()) || unreadyNames.contains(member.getName()));
     }
 
-    /** Returns one sentence per risk, or none. {@code health} must list the nodes. */
-    public static List<String> listRisks(ClusterView view, ClusterHealth health, CheckStopRequest request) {
+    /**
+     * Returns one sentence per risk, or none.
+     *
+     * @param coordinators the addresses in {@code cluster.coordinators}
+     * @param health must list the nodes
+     * @param storageByObserver each member's current view of the storage nodes, which is more recent than {@code view}
+     */
+    static List<String> listRisks(
+            ClusterView view,
+            List<String> coordinators,
+            ClusterHealth health,
+            Map<String, StorageStatus> storageByObserver,
+            ServerFaults faults,
+            CheckStopRequest request) {
         List<String> controllerErrors = listMessages(health, HealthCause.NO_CONTROLLER);
         if (!controllerErrors.isEmpty()) {
             return controllerErrors;
         }
-        var check = new StopCheck(view, health, request);
+        if (!faults.probeError().isEmpty()) {
+            return List.of(faults.probeError());
+        }
+        var check = new StopCheck(view, coordinators, health, storageByObserver, faults, request);
         check.checkNames(request);
         check.checkFailover();
         check.checkLedgers();
@@ -96,14 +142,14 @@ public final class StopCheck {
 
     /** Moving a log needs the coordinators' quorum and a new ledger. */
     private void checkFailover() {
-        if (stoppingRoles.stream().allMatch(role -> role == Role.REPLICA)) {
+        if (!namedRoles.contains(Role.COORDINATOR) && stoppingRoles.stream().allMatch(role -> role == Role.REPLICA)) {
             return;
         }
         Optional<String> minority = survivors.describeMinority(
                 survivors.streamMembers(Role.COORDINATOR).count());
         minority.ifPresent(risks::add);
         if (minority.isEmpty()
-                && new Survivors(view, member -> absentNames.contains(member.getName()))
+                && new Survivors(view, coordinators, member -> absentNames.contains(member.getName()))
                         .losesHalfOfVoters(view.getPlacement().getMembersList())) {
             risks.add("At least half of the coordinators, ingest nodes and trainers would be down, so no other would be"
                     + " replaced for controller.startup_grace");
@@ -117,10 +163,15 @@ public final class StopCheck {
 
     /** Every entry must keep two running copies, so the absent storage nodes must be ones that share no ledger. */
     private void checkLedgers() {
-        if (!stoppingRoles.contains(Role.STORAGE)) {
+        if (!namedRoles.contains(Role.STORAGE)) {
             return;
         }
-        listMessages(health, HealthCause.LEDGERS_UNDER_REPLICATED).forEach(risks::add);
+        List<String> replicationErrors = listMessages(health, HealthCause.LEDGERS_UNDER_REPLICATED);
+        risks.addAll(replicationErrors);
+        if (replicationErrors.isEmpty() && !faults.repairingStorageNodes().isEmpty()) {
+            risks.add("Storage nodes that have yet to check their copies, or have found some missing: "
+                    + joinNames(List.copyOf(faults.repairingStorageNodes())));
+        }
         List<StorageStatus.Node> nodes =
                 view.getPlacement().getRecord().getStorage().getNodesList();
         List<StorageStatus.Node> absentNodes =

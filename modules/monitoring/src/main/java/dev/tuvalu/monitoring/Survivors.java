@@ -13,8 +13,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The members that would keep the cluster working if some others stopped. Those that are leaving do not count. */
-record Survivors(ClusterView view, Predicate<Member> isLost) {
+/**
+ * The members that would keep the cluster working if some others stopped. Those that are leaving do not count.
+ *
+ * @param coordinators the addresses in {@code cluster.coordinators}, each of which counts toward the quorum's size even if it is no member
+ */
+record Survivors(ClusterView view, List<String> coordinators, Predicate<Member> isLost) {
     Stream<Member> streamMembers(Role role) {
         return view.listMembers(role).stream()
                 .filter(member -> !isLost.test(member) && !member.getDraining() && !member.getStopping());
@@ -34,9 +38,11 @@ record Survivors(ClusterView view, Predicate<Member> isLost) {
 
     /** Returns why {@code survivorCount} coordinators have no quorum. */
     Optional<String> describeMinority(long survivorCount) {
-        long coordinatorCount = streamExpectedMembers()
-                .filter(member -> member.getRole() == Role.COORDINATOR)
-                .count();
+        long coordinatorCount = Math.max(
+                coordinators.size(),
+                streamExpectedMembers()
+                        .filter(member -> member.getRole() == Role.COORDINATOR)
+                        .count());
         return 2 * survivorCount > coordinatorCount
                 ? Optional.empty()
                 : Optional.of("%d of %d coordinators would remain, which is no majority"

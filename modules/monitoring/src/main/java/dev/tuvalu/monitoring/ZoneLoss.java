@@ -26,15 +26,16 @@ final class ZoneLoss {
     private final ListMultimap<HealthCause, String> risks =
             MultimapBuilder.enumKeys(HealthCause.class).arrayListValues().build();
 
-    private ZoneLoss(ClusterView view, String zone) {
+    private ZoneLoss(ClusterView view, List<String> coordinators, String zone) {
         this.view = view;
         this.zone = zone;
-        this.survivors = new Survivors(view, member -> member.getZone().equals(zone));
+        this.survivors =
+                new Survivors(view, coordinators, member -> member.getZone().equals(zone));
     }
 
     /** Returns the consequences of the loss, as clauses; none if the cluster would survive it. */
-    static ListMultimap<HealthCause, String> listRisks(ClusterView view, String zone) {
-        var loss = new ZoneLoss(view, zone);
+    static ListMultimap<HealthCause, String> listRisks(ClusterView view, List<String> coordinators, String zone) {
+        var loss = new ZoneLoss(view, coordinators, zone);
         loss.checkMajorities();
         loss.checkStorage();
         loss.checkTraining();

@@ -40,7 +40,7 @@ class OverviewCollectorTest {
     private final SimulatedProcess viewer = startProcess("viewer", _ -> {});
     private final Cluster cluster = new Cluster(viewer.getContext().transport());
     private final OverviewCollector collector =
-            new OverviewCollector(viewer.getContext(), cluster, new HealthMonitor(cluster, () -> ""));
+            new OverviewCollector(viewer.getContext(), cluster, new HealthMonitor(cluster, List.of(), () -> ""));
     private final ClusterRecord.Builder record = ClusterRecord.newBuilder();
     private int sampleCount;
 

@@ -14,6 +14,8 @@ import dev.tuvalu.core.proto.Problem;
 import dev.tuvalu.core.proto.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StopCheckTest {
     private final Placement.Builder placement = createPlacement();
     private final List<String> stoppedNames = new ArrayList<>();
+    private final List<String> coordinators = new ArrayList<>(List.of("host-0:7400", "host-1:7400", "host-2:7400"));
+    private ServerFaults faults = ServerFaults.NONE;
 
     @ParameterizedTest
     @ValueSource(
@@ -137,6 +141,44 @@ class StopCheckTest {
     }
 
     @Test
+    void refusesAStoppedStorageNodeThatMayHaveTheLastCopy() {
+        stoppedNames.addAll(List.of("storage-0", "storage-1", "storage-2"));
+
+        assertThat(listRisks("storage-0")).singleElement(STRING).contains("without storage-0, storage-1, storage-2");
+    }
+
+    @Test
+    void refusesAStoppedCoordinatorWithoutAMajorityOfTheOthers() {
+        stoppedNames.addAll(List.of("coordinator-0", "coordinator-1"));
+
+        assertThat(listRisks("coordinator-0")).singleElement(STRING).contains("1 of 3 coordinators");
+    }
+
+    @Test
+    void countsRemovedCoordinatorsTowardTheQuorumSize() {
+        coordinators.addAll(List.of("host-3:7400", "host-4:7400"));
+
+        assertThat(listRisks("coordinator-0")).singleElement(STRING).contains("2 of 5 coordinators");
+    }
+
+    @Test
+    void countsTheFaultsThatOnlyTheProbeHasFound() {
+        faults = new ServerFaults(Set.of("host-1:7400"), Set.of(), Set.of(), "");
+        assertThat(listRisks("coordinator-0")).singleElement(STRING).contains("1 of 3 coordinators");
+        assertThat(listRisks("coordinator-1")).isEmpty();
+
+        faults = new ServerFaults(Set.of(), Set.of("storage-1"), Set.of(), "");
+        assertThat(listRisks("storage-0")).singleElement(STRING).contains("without storage-0, storage-1");
+        assertThat(listRisks("storage-1")).isEmpty();
+
+        faults = new ServerFaults(Set.of(), Set.of(), Set.of("storage-1"), "");
+        assertThat(listRisks("storage-0")).singleElement(STRING).endsWith("missing: storage-1");
+
+        faults = new ServerFaults(Set.of(), Set.of(), Set.of(), "No quorum");
+        assertThat(listRisks("trainer-0")).containsExactly("No quorum");
+    }
+
+    @Test
     void refusesEveryNodeWithoutACurrentPlacement() {
         assertThat(listRisks("replica-0", "No acting controller")).containsExactly("No acting controller");
     }
@@ -155,10 +197,13 @@ class StopCheckTest {
 
     private List<String> listRisks(String names, String controllerError) {
         var view = new ClusterView(placement.build());
-        var evaluator = new HealthEvaluator(view, controllerError, NodeState::fromMember);
+        var evaluator = new HealthEvaluator(view, coordinators, controllerError, NodeState::fromMember);
         return StopCheck.listRisks(
                 view,
+                coordinators,
                 evaluator.buildHealth().addAllNodes(evaluator.describeNodes()).build(),
+                Map.of(),
+                faults,
                 CheckStopRequest.newBuilder()
                         .addAllNames(Splitter.on(' ').split(names))
                         .addAllStoppedNames(stoppedNames)
@@ -172,6 +217,7 @@ class StopCheckTest {
                 placement
                         .addMembersBuilder()
                         .setName(EnumNames.formatName(role) + "-" + index)
+                        .setAddress(role == Role.COORDINATOR ? "host-%d:7400".formatted(index) : "")
                         .setRole(role)
                         .setZone("zone-" + index)
                         .setReady(true);

@@ -40,7 +40,7 @@ import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.ingest.operation.OperationValidator;
 import dev.tuvalu.monitoring.HealthMonitor;
 import dev.tuvalu.monitoring.OverviewCollector;
-import dev.tuvalu.monitoring.StopCheck;
+import dev.tuvalu.monitoring.ServerFaults;
 import dev.tuvalu.shard.ShardExport;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.SnapshotSource;
@@ -60,6 +60,7 @@ record NodeAdmin(
         MembershipClient membership,
         HealthMonitor health,
         OverviewCollector overviews,
+        Supplier<CompletableFuture<ServerFaults>> serverProbe,
         BooleanSupplier readiness,
         RestartGate gate,
         Supplier<StatusResponse.Builder> status,
@@ -202,11 +203,19 @@ record NodeAdmin(
 
     @Override
     public CompletableFuture<CheckStopResponse> checkStop(CheckStopRequest request) {
-        return overviews
-                .getHealth()
-                .thenApply(current -> CheckStopResponse.newBuilder()
-                        .addAllRisks(StopCheck.listRisks(cluster.getView(), current, request))
-                        .build());
+        ClusterView view = cluster.getView();
+        boolean namesOnlyReplicas =
+                Lists.transform(view.listMembers(Role.REPLICA), Member::getName).containsAll(request.getNamesList());
+        if (!health.hasController()) {
+            return CompletableFuture.completedFuture(CheckStopResponse.newBuilder()
+                    .addRisks(health.getControllerError())
+                    .build());
+        }
+        CompletableFuture<ServerFaults> probe =
+                namesOnlyReplicas ? CompletableFuture.completedFuture(ServerFaults.NONE) : serverProbe.get();
+        return probe.thenCompose(faults -> overviews.listStopRisks(request, faults))
+                .thenApply(risks ->
+                        CheckStopResponse.newBuilder().addAllRisks(risks).build());
     }
 
     @Override

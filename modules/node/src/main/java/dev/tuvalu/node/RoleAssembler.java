@@ -22,10 +22,12 @@ import dev.tuvalu.monitoring.HealthMonitor;
 import dev.tuvalu.monitoring.NodeSampler;
 import dev.tuvalu.monitoring.OverviewCollector;
 import dev.tuvalu.monitoring.ProblemDetector;
+import dev.tuvalu.monitoring.ServerFaults;
 import dev.tuvalu.node.proto.FixedSettings;
 import dev.tuvalu.serving.ReplicaNode;
 import dev.tuvalu.serving.ScorerSettings;
 import dev.tuvalu.shard.CapacityReporter;
+import dev.tuvalu.storage.DiskProbe;
 import dev.tuvalu.storage.disk.DiskStalls;
 import dev.tuvalu.table.memory.TableMemory;
 import dev.tuvalu.trainer.TrainerNode;
@@ -47,6 +49,7 @@ public final class RoleAssembler {
     private final NodeContext context;
     private final Member self;
     private final List<String> coordinators;
+    private final Supplier<CompletableFuture<ServerFaults>> serverProbe;
     private final Cluster cluster;
     private final CompletableFuture<Void> started = new CompletableFuture<>();
 
@@ -57,6 +60,21 @@ public final class RoleAssembler {
     private volatile @Nullable HealthMonitor healthMonitor;
 
     public RoleAssembler(NodeContext unboundContext, Member self, List<String> coordinators) {
+        this(
+                unboundContext,
+                self,
+                coordinators,
+                new ServerProbe(new DiskProbe(unboundContext.config()), unboundContext.transport(), coordinators)
+                        ::findFaults);
+    }
+
+    /** {@code serverProbe} probes the coordinators and storage nodes for each {@code check-stop}. */
+    public RoleAssembler(
+            NodeContext unboundContext,
+            Member self,
+            List<String> coordinators,
+            Supplier<CompletableFuture<ServerFaults>> serverProbe) {
+        this.serverProbe = serverProbe;
         this.unboundContext = unboundContext;
         this.transport = new ClusterTransport(unboundContext.transport());
         this.context = unboundContext.withTransport(transport);
@@ -201,7 +219,7 @@ public final class RoleAssembler {
         shutdown = gracefulShutdown;
         BooleanSupplier readiness =
                 () -> !gracefulShutdown.hasStarted() && role.readiness().getAsBoolean();
-        var health = new HealthMonitor(cluster, () -> membership.getControllerError() + joinError);
+        var health = new HealthMonitor(cluster, coordinators, () -> membership.getControllerError() + joinError);
         healthMonitor = health;
 
         var overviews = new OverviewCollector(context, cluster, health);
@@ -212,6 +230,7 @@ public final class RoleAssembler {
                 membership,
                 health,
                 overviews,
+                serverProbe,
                 readiness,
                 gate,
                 role.status(),

@@ -18,6 +18,7 @@ import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.service.AdminService;
 import dev.tuvalu.frontend.NodeServices;
+import dev.tuvalu.monitoring.ServerFaults;
 import dev.tuvalu.node.RoleAssembler;
 import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.testkit.SimulatedProcess;
@@ -177,7 +178,8 @@ public final class SimulatedNode {
         var assembler = new RoleAssembler(
                 started.getContext(),
                 member.toBuilder().setZone(zone).setRelease(release).build(),
-                coordinators);
+                coordinators,
+                () -> CompletableFuture.completedFuture(ServerFaults.NONE));
         cluster = assembler.getCluster();
         leaveCluster = assembler::leaveCluster;
         if (member.getRole() == Role.TRAINER) {

@@ -50,7 +50,13 @@ class HealthTest {
 
         Scenario.assertFailsWith(ErrorCode.INVALID_ARGUMENT, () -> getAdmin().removeNode("trainer-0"));
         scenario.cluster.runUntil("the node is removed", () -> getAdmin().removeNode(name), ofSeconds(2));
-        awaitHealthy();
+        if (name.startsWith("coordinator")) {
+            // It still counts toward the size of the quorum.
+            scenario.simulator.runFor(ofSeconds(10));
+            assertThat(awaitReason(HealthCause.NODE_MISSING)).startsWith("Listed in cluster.coordinators");
+        } else {
+            awaitHealthy();
+        }
 
         lost.getProcess().restart();
         scenario.awaitStableCluster();
@@ -348,6 +354,29 @@ class HealthTest {
 
         scenario.simulator.runFor(ofSeconds(5));
         assertThat(listStopRisks("storage-0")).isEmpty();
+    }
+
+    @Test
+    void checkStopSeesAStorageNodeThatHasJustFailed() {
+        setStorage(0, "writable", "writable", "writable", "writable");
+        scenario.simulator.runFor(ofSeconds(4));
+        assertThat(listStopRisks("storage-0")).isEmpty();
+
+        setStorage(0, "writable", "writable", "missing", "writable");
+
+        assertThat(listStopRisks("storage-0")).anyMatch(risk -> risk.contains("storage-2"));
+    }
+
+    @Test
+    void ledgerWithoutARunningCopyIsCritical() {
+        var status = StorageStatus.newBuilder().setUnavailableLedgerCount(1);
+        for (int index = 0; index < 3; index++) {
+            status.addNodesBuilder().setName("storage-" + index).setState("writable");
+        }
+        scenario.simulator.getLedgerStore().setStatus(status.build());
+
+        assertThat(awaitReason(HealthCause.LEDGERS_UNAVAILABLE)).contains("storage node: 1.");
+        assertThat(getAdmin().getVerdict().getVerdict()).isEqualTo("critical");
     }
 
     private List<String> listStopRisks(String name) {

@@ -3,14 +3,18 @@ package dev.tuvalu.storage;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.log.OrphanLedgerDetector;
+import dev.tuvalu.storage.common.PeriodicTask;
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Runs the server that the configuration file in the first argument describes, until standard input closes. */
 final class NodeMain {
     static final String READY_LINE = "node is ready";
+    static final String PROBE_SUCCESS_LINE = "/readyz succeeds";
+    static final String PROBE_FAILURE_PREFIX = "/readyz fails: ";
     static final String ROLLOVER_KEY = "test.rollover_interval";
 
     private NodeMain() {}
@@ -29,6 +33,13 @@ final class NodeMain {
                     OrphanLedgerDetector::selectOrphans);
             Runtime.getRuntime().addShutdownHook(new Thread(server::close));
             readiness = server.getReadiness();
+            var printedReason = new AtomicReference<String>();
+            PeriodicTask.start("readiness-log", Duration.ofMillis(100), () -> {
+                String reason = server.getUnreadyReason();
+                if (!reason.equals(printedReason.getAndSet(reason))) {
+                    System.out.println(reason.isEmpty() ? PROBE_SUCCESS_LINE : PROBE_FAILURE_PREFIX + reason);
+                }
+            });
         }
         var _ = readiness.thenRun(() -> System.out.println(READY_LINE));
         var _ = System.in.readAllBytes();

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
+import dev.tuvalu.storage.disk.VersionFile;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,69 @@ class ReplicationAuditIT extends StorageNodeFixture {
         waitUntilReplicated(ledgers);
 
         killAndReadEntries(ensemble.subList(1, 3), writer, 100);
+    }
+
+    /** The open ledger holds the rebuild back, because it is fenced only after {@code storage.repair_delay}. */
+    @Test
+    void nodeOnAnEmptyDiskIsReadyOnlyOnceItsPredecessorsCopiesAreRebuilt() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 100);
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+        NodeProcess replaced = ensemble.getFirst();
+
+        stopNode(replaced);
+        replaced.wipeDisk();
+        replaced.start();
+        waitUntil(() -> assertThat(replaced.readLog()).containsAnyOf(NodeMain.PROBE_SUCCESS_LINE, "yet to be rebuilt"));
+        String logBeforeRebuild = replaced.readLog();
+        writer.close().join();
+        replaced.waitForLog(NodeMain.PROBE_SUCCESS_LINE);
+
+        killAndReadEntries(ensemble.subList(1, 3), writer, 100);
+        assertThat(logBeforeRebuild).doesNotContain(NodeMain.PROBE_SUCCESS_LINE);
+    }
+
+    @Test
+    void incompleteCopyOfAReadOnlyNodeIsRebuiltElsewhere() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 100);
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+        NodeProcess spare = findSpareNode(ensemble);
+        stopNode(ensemble.getFirst());
+        appendEntries(writer, 100, 200);
+        writer.close().join();
+        spare.stop();
+
+        try {
+            spare.start("storage.repair_delay = 1s");
+            ensemble.getFirst().start("storage.min_free_space = 1000TiB").waitUntilReady();
+            waitUntil(
+                    () -> assertThat(cluster.readEnsemble(writer.getLedgerId())).contains(spare));
+
+            killAndReadEntries(ensemble, writer, 200);
+        } finally {
+            spare.kill();
+            ensemble.getFirst().kill();
+        }
+    }
+
+    @Test
+    void statusCountsALedgerWithoutARunningCopyUntilOneReturns() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 100);
+        writer.close().join();
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+        NodeProcess spare = findSpareNode(ensemble);
+        for (NodeProcess node : cluster.getStorageNodes()) {
+            node.stop();
+        }
+        VersionFile.open(spare.getDataDirectory().resolve("bookie")).recordFinalizedVersion(2);
+
+        spare.start();
+        waitUntil(() ->
+                assertThat(ledgers.getStatus().getUnavailableLedgerCount()).isOne());
+        ensemble.getFirst().start();
+        waitUntil(() ->
+                assertThat(ledgers.getStatus().getUnavailableLedgerCount()).isZero());
+
+        ledgers.delete(writer.getLedgerId()).join();
     }
 
     @Test
@@ -122,6 +186,13 @@ class ReplicationAuditIT extends StorageNodeFixture {
         waitUntilReplicated(ledgers);
 
         killAndReadEntries(ensemble, writer, 100);
+    }
+
+    private NodeProcess findSpareNode(List<NodeProcess> ensemble) {
+        return cluster.getStorageNodes().stream()
+                .filter(node -> !ensemble.contains(node))
+                .findAny()
+                .orElseThrow();
     }
 
     private void stopNode(NodeProcess node) throws InterruptedException {

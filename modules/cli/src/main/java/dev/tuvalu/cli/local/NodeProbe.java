@@ -1,5 +1,7 @@
 package dev.tuvalu.cli.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.ClusterHealth;
@@ -12,8 +14,14 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.monitoring.CopyState;
 import dev.tuvalu.monitoring.HealthCause;
 import dev.tuvalu.monitoring.Severity;
+import dev.tuvalu.storage.bookkeeper.BookieMaintenance;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.net.Socket;
+import java.net.URI;
+import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +29,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 
 /** Requests the state of nodes and of their cluster. */
 public final class NodeProbe {
@@ -116,7 +127,7 @@ public final class NodeProbe {
         String url = node.url();
         boolean isListening = isListening(node);
         if (url == null || !isListening) {
-            return isListening;
+            return isListening && passesReadinessProbe(node, settings);
         }
         StatusResponse status = fetchStatus(url, settings)
                 .exceptionally(error -> {
@@ -126,6 +137,39 @@ public final class NodeProbe {
                 .join();
         checkShardsFit(node.name(), status);
         return status.getReady();
+    }
+
+    /** Asks a coordinator or storage node. One that is read-only passes, because waiting does not free its disk. */
+    private static boolean passesReadinessProbe(LocalNode node, ClientSettings settings) {
+        if (node.monitoringUrl() == null) {
+            return true;
+        }
+        try {
+            var connection = (HttpURLConnection)
+                    URI.create(node.monitoringUrl() + "/readyz").toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+            connection.setReadTimeout(Math.toIntExact(settings.readTimeout().toMillis()));
+            TrustManagerFactory trustManagers = settings.trustManagers();
+            if (connection instanceof HttpsURLConnection tlsConnection && trustManagers != null) {
+                SSLContext context = SSLContext.getInstance("TLS");
+                context.init(null, trustManagers.getTrustManagers(), null);
+                tlsConnection.setSSLSocketFactory(context.getSocketFactory());
+            }
+            try {
+                if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
+                    return true;
+                }
+                InputStream body = connection.getErrorStream();
+                return body != null
+                        && new String(body.readAllBytes(), UTF_8).contains(BookieMaintenance.READ_ONLY_REASON);
+            } finally {
+                connection.disconnect();
+            }
+        } catch (IOException _) {
+            return false;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Cannot create a TLS context for " + node.monitoringUrl(), e);
+        }
     }
 
     /** Ignores a copy's other errors, which are disk reads and writes that the node retries. */

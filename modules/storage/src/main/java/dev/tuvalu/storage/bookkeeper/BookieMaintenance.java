@@ -18,6 +18,8 @@ public final class BookieMaintenance {
 
     public static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+    public static final String READ_ONLY_REASON = "This storage node is read-only, because of a full disk or a drain";
+
     /** For this long after a registration, the audit is repeated at every poll until it finds nothing. */
     private static final Duration QUICK_AUDIT_PERIOD = Duration.ofSeconds(20);
 
@@ -55,8 +57,13 @@ public final class BookieMaintenance {
                 /* usesBundledBookies= */ true,
                 StorageStatus::getDefaultInstance);
         Duration repairDelay = Duration.ofMillis(configuration.getOpenLedgerRereplicationGracePeriod());
-        var placementRepair =
-                new PlacementRepair(bookKeeper.client().getLedgerManager(), ledgers, copies, bookieId, repairDelay);
+        var placementRepair = new PlacementRepair(
+                bookKeeper.client().getLedgerManager(),
+                ledgers,
+                copies,
+                bookieId,
+                repairDelay,
+                bookKeeper.placement()::canPlaceLedger);
         audit = new ReplicationAudit(
                 bookKeeper, membership, copies, placementRepair, bookieId, cluster, orphanSelector, repairDelay);
     }
@@ -69,12 +76,7 @@ public final class BookieMaintenance {
 
     /** Returns why another storage node may not stop yet because of this one, or the empty string. Thread-safe. */
     public String getUnreadyReason() {
-        if (bookie.isReadOnly()) {
-            return "This storage node is read-only, because of a full disk or a drain";
-        }
-        return audit.hasAllCopies()
-                ? ""
-                : "This storage node has yet to check its copies, or to fetch the entries that it lacks";
+        return bookie.isReadOnly() ? READ_ONLY_REASON : audit.getUnreadyReason();
     }
 
     /** Must be called every {@link #POLL_INTERVAL}. */

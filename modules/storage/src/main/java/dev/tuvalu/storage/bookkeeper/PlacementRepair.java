@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -33,6 +35,7 @@ final class PlacementRepair {
     private final CopyRepair copies;
     private final BookieId bookieId;
     private final Duration openLedgerTimeout;
+    private final BooleanSupplier canPlaceLedger;
     private final Map<Long, Stopwatch> openLedgerTimers = new HashMap<>();
 
     /** A writer has {@code openLedgerTimeout} to leave a misplaced ledger before it is fenced. */
@@ -41,7 +44,9 @@ final class PlacementRepair {
             LedgerStore ledgers,
             CopyRepair copies,
             BookieId bookieId,
-            Duration openLedgerTimeout) {
+            Duration openLedgerTimeout,
+            BooleanSupplier canPlaceLedger) {
+        this.canPlaceLedger = canPlaceLedger;
         this.ledgerManager = ledgerManager;
         this.ledgers = ledgers;
         this.copies = copies;
@@ -49,24 +54,33 @@ final class PlacementRepair {
         this.openLedgerTimeout = openLedgerTimeout;
     }
 
-    void relocateCopies(List<LedgerMetadata> misplaced, StorageTopology topology) throws Exception {
+    /** Discards the timers of the ledgers that are no longer misplaced. */
+    void retainLedgers(List<LedgerMetadata> misplaced) {
         openLedgerTimers
                 .keySet()
-                .retainAll(misplaced.stream().map(LedgerMetadata::getLedgerId).toList());
-        for (LedgerMetadata metadata : misplaced) {
-            long ledgerId = metadata.getLedgerId();
-            try {
-                for (long firstEntryId : metadata.getAllEnsembles().keySet()) {
-                    if (findOwnRelocation(metadata, firstEntryId, topology).isPresent()
-                            && (metadata.isClosed() || closeAfterTimeout(ledgerId))) {
-                        relocateCopy(ledgerId, firstEntryId, topology);
-                    }
+                .retainAll(misplaced.stream().map(LedgerMetadata::getLedgerId).collect(Collectors.toSet()));
+    }
+
+    /** Returns whether this bookie is to take over a copy of the ledger. */
+    boolean isTarget(LedgerMetadata metadata, StorageTopology topology) {
+        return metadata.getAllEnsembles().keySet().stream()
+                .anyMatch(firstEntryId ->
+                        findOwnRelocation(metadata, firstEntryId, topology).isPresent());
+    }
+
+    void relocateCopies(LedgerMetadata metadata, StorageTopology topology) throws Exception {
+        long ledgerId = metadata.getLedgerId();
+        try {
+            for (long firstEntryId : metadata.getAllEnsembles().keySet()) {
+                if (findOwnRelocation(metadata, firstEntryId, topology).isPresent()
+                        && (metadata.isClosed() || closeAfterTimeout(metadata))) {
+                    relocateCopy(ledgerId, firstEntryId, topology);
                 }
-            } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException _) {
-                LOGGER.debug("Ledger {} was deleted after the audit", ledgerId);
-            } catch (BKException | TuvaluException e) {
-                LOGGER.warn("Cannot yet take over a copy of ledger {}: {}", ledgerId, e.getMessage());
             }
+        } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException _) {
+            LOGGER.debug("Ledger {} was deleted after the audit", ledgerId);
+        } catch (BKException | TuvaluException e) {
+            LOGGER.warn("Cannot yet take over a copy of ledger {}: {}", ledgerId, e.getMessage());
         }
     }
 
@@ -77,7 +91,13 @@ final class PlacementRepair {
                 .filter(relocation -> relocation.target().equals(bookieId));
     }
 
-    private boolean closeAfterTimeout(long ledgerId) throws Exception {
+    /** The timeout runs only while the writer could create another ledger, because a fence would otherwise stop its log. */
+    private boolean closeAfterTimeout(LedgerMetadata metadata) throws Exception {
+        long ledgerId = metadata.getLedgerId();
+        if (metadata.getState() == LedgerMetadata.State.OPEN && !canPlaceLedger.getAsBoolean()) {
+            openLedgerTimers.remove(ledgerId);
+            return false;
+        }
         Stopwatch timer = openLedgerTimers.computeIfAbsent(ledgerId, _ -> Stopwatch.createStarted());
         if (timer.elapsed().compareTo(openLedgerTimeout) < 0) {
             return false;

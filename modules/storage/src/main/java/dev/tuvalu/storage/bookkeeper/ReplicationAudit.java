@@ -19,24 +19,30 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the ledgers that are misplaced, depend on one zone, or are incomplete on this bookie, reports their number for the cluster's verdict, and
+ * Finds the ledgers that are misplaced, depend on one zone, have no running copy, or are incomplete on this bookie, reports their number for the cluster's verdict, and
  * then repairs them. The number omits orphans, which include the ledgers that {@code tuvalu recover} has replaced and that
- * nothing can repair. Only {@link #invalidateReport} may be called by a second thread.
+ * nothing can repair. Only {@link #invalidateReport} and {@link #getUnreadyReason} may be called by a second thread.
  */
 final class ReplicationAudit {
     /** A writer closes its ledger after two acknowledgements, so the third copy of the last entries may be in flight. */
     private static final Duration IN_FLIGHT_DELAY = Duration.ofSeconds(1);
 
+    private static final String INCOMPLETE_REASON =
+            "This storage node has yet to check its copies, or to fetch the entries that it lacks";
+    private static final String REBUILD_REASON = "The copies of a replaced disk have yet to be rebuilt";
+
     private record Findings(
             long generation,
-            StorageTopology topology,
+            LedgerCopies ledgerCopies,
             List<LedgerMetadata> misplaced,
-            List<LedgerMetadata> incomplete) {}
+            List<LedgerMetadata> incomplete,
+            List<LedgerMetadata> unavailable) {}
 
     private final BookKeeperConnection bookKeeper;
     private final StorageMembership membership;
@@ -47,15 +53,17 @@ final class ReplicationAudit {
     private final OrphanSelector orphanSelector;
     private final Duration repairDelay;
     private final Map<BookieId, Stopwatch> absenceTimers = new HashMap<>();
+    private final Map<BookieId, Stopwatch> readOnlyTimers = new HashMap<>();
+    private final Stopwatch sinceInspection = Stopwatch.createUnstarted();
 
-    /** Closed, complete and well placed, so their metadata is not read again until the topology changes. */
+    /** Closed, complete and well placed, so their metadata is read again only after a change of the topology or a member's finding. */
     private final Set<Long> stableLedgerIds = new HashSet<>();
 
     private @Nullable StorageTopology previousTopology;
     private final AtomicLong generation = new AtomicLong();
     private long inspectedGeneration;
     private volatile boolean isFullyReplicated;
-    private volatile boolean hasAllCopies;
+    private volatile String unreadyReason = INCOMPLETE_REASON;
 
     ReplicationAudit(
             BookKeeperConnection bookKeeper,
@@ -81,16 +89,16 @@ final class ReplicationAudit {
         return isFullyReplicated;
     }
 
-    /** Returns whether the latest report has no ledger of which this bookie itself lacks entries. Thread-safe. */
-    boolean hasAllCopies() {
-        return hasAllCopies;
+    /** Returns why the latest report does not permit the next storage node's replacement, or the empty string. Thread-safe. */
+    String getUnreadyReason() {
+        return unreadyReason;
     }
 
     /** Withdraws the report of a bookie that may have missed entries, until an audit that begins later has ended. */
     synchronized void invalidateReport() throws Exception {
         generation.incrementAndGet();
         isFullyReplicated = false;
-        hasAllCopies = false;
+        unreadyReason = INCOMPLETE_REASON;
         membership.clearReport(bookieId.getId());
     }
 
@@ -106,10 +114,7 @@ final class ReplicationAudit {
             return;
         }
         if (!findings.incomplete().isEmpty() || !findings.misplaced().isEmpty()) {
-            for (LedgerMetadata metadata : findings.incomplete()) {
-                copies.fetchMissingEntries(metadata, findings.topology());
-            }
-            placement.relocateCopies(findings.misplaced(), findings.topology());
+            repairLedgers(findings);
             reportFindings(inspectLedgers());
         }
         if (verifiesEntries) {
@@ -117,10 +122,44 @@ final class ReplicationAudit {
         }
     }
 
+    /** Ends when the topology changes, because its remaining relocations could then undo those of the other bookies. */
+    private void repairLedgers(Findings findings) throws Exception {
+        LedgerCopies ledgerCopies = findings.ledgerCopies();
+        StorageTopology topology = ledgerCopies.getTopology();
+        for (LedgerMetadata metadata : findings.incomplete()) {
+            copies.fetchMissingEntries(metadata, topology);
+            refreshReport();
+        }
+        placement.retainLedgers(findings.misplaced());
+        for (LedgerMetadata metadata : findings.misplaced()) {
+            StorageTopology repairTopology = ledgerCopies.getRepairTopology(metadata.getLedgerId());
+            if (placement.isTarget(metadata, repairTopology)) {
+                if (!readTopology().equals(topology)) {
+                    return;
+                }
+                placement.relocateCopies(metadata, repairTopology);
+                refreshReport();
+            }
+        }
+    }
+
+    /** Keeps the report current during a long repair. */
+    private void refreshReport() throws Exception {
+        if (sinceInspection.elapsed().compareTo(BookieMaintenance.INTERVAL) >= 0) {
+            reportFindings(inspectLedgers());
+        }
+    }
+
     private Findings inspectLedgers() throws Exception {
         long startGeneration = generation.get();
         StorageTopology topology = readTopology();
-        if (!topology.equals(previousTopology)) {
+        var ledgerCopies = new LedgerCopies(
+                topology,
+                membership.listMembers(),
+                selectExpired(
+                        readOnlyTimers, Sets.difference(topology.machines().keySet(), topology.writable())));
+        // Another bookie may have moved a copy, or found its own incomplete, in the same topology.
+        if (!topology.equals(previousTopology) || ledgerCopies.hasReportedFindings()) {
             stableLedgerIds.clear();
             previousTopology = topology;
         }
@@ -133,18 +172,23 @@ final class ReplicationAudit {
         stableLedgerIds.retainAll(ledgerIds);
         stableLedgerIds.removeAll(copies.getCorruptLedgerIds());
         boolean isAutoRecoveryStopped = !bookKeeper.placement().canPlaceLedger();
-        var findings = new Findings(startGeneration, topology, new ArrayList<>(), new ArrayList<>());
+        var findings =
+                new Findings(startGeneration, ledgerCopies, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (LedgerMetadata metadata :
                 bookKeeper.readExistingMetadata(List.copyOf(Sets.difference(ledgerIds, stableLedgerIds)))) {
             var ensembles = metadata.getAllEnsembles().values();
             int ackQuorum = metadata.getAckQuorumSize();
-            boolean isMisplaced = !topology.findExposedZones(metadata).isEmpty()
+            StorageTopology repairTopology = ledgerCopies.getRepairTopology(metadata.getLedgerId());
+            boolean isMisplaced = !ledgerCopies.findExposedZones(metadata).isEmpty()
                     || ensembles.stream()
-                            .anyMatch(ensemble -> topology.isMisplaced(ensemble, ackQuorum)
+                            .anyMatch(ensemble -> repairTopology.isMisplaced(ensemble, ackQuorum)
                                     || (isAutoRecoveryStopped
                                             && !topology.machines().keySet().containsAll(ensemble)));
             if (isMisplaced) {
                 findings.misplaced().add(metadata);
+            }
+            if (ledgerCopies.isUnavailable(metadata)) {
+                findings.unavailable().add(metadata);
             }
             if (!copies.isComplete(metadata, topology)) {
                 findings.incomplete().add(metadata);
@@ -154,34 +198,49 @@ final class ReplicationAudit {
                 stableLedgerIds.add(metadata.getLedgerId());
             }
         }
+        sinceInspection.reset().start();
         return findings;
     }
 
     private StorageTopology readTopology() throws Exception {
         StorageTopology topology = StorageTopology.readTopology(bookKeeper, membership);
-        absenceTimers.keySet().retainAll(topology.getMissingMembers());
-        topology.getMissingMembers().forEach(missing -> absenceTimers.putIfAbsent(missing, Stopwatch.createStarted()));
-        return topology.addDeparting(
-                Maps.filterValues(absenceTimers, timer -> timer.elapsed().compareTo(repairDelay) >= 0)
-                        .keySet());
+        return topology.addDeparting(selectExpired(absenceTimers, topology.getMissingMembers()));
+    }
+
+    /** Returns those of {@code bookies} that every call with these {@code timers} has named for {@code repairDelay}. */
+    private Set<BookieId> selectExpired(Map<BookieId, Stopwatch> timers, Set<BookieId> bookies) {
+        timers.keySet().retainAll(bookies);
+        bookies.forEach(bookie -> timers.putIfAbsent(bookie, Stopwatch.createStarted()));
+        return Maps.filterValues(timers, timer -> timer.elapsed().compareTo(repairDelay) >= 0)
+                .keySet();
     }
 
     private synchronized void reportFindings(Findings findings) throws Exception {
         if (findings.generation() != generation.get()) {
             return;
         }
-        Set<Long> ledgerIds = selectNeededLedgers(Iterables.concat(findings.misplaced(), findings.incomplete()));
+        Set<Long> ledgerIds = selectNeededLedgers(
+                Iterables.concat(findings.misplaced(), findings.incomplete(), findings.unavailable()));
+        Predicate<LedgerMetadata> isNeeded = metadata -> ledgerIds.contains(metadata.getLedgerId());
+        LedgerCopies ledgerCopies = findings.ledgerCopies();
         Set<String> exposedZones = new TreeSet<>();
         findings.misplaced().stream()
-                .filter(metadata -> ledgerIds.contains(metadata.getLedgerId()))
-                .forEach(metadata -> exposedZones.addAll(findings.topology().findExposedZones(metadata)));
+                .filter(isNeeded)
+                .forEach(metadata -> exposedZones.addAll(ledgerCopies.findExposedZones(metadata)));
         membership.reportUnderReplicatedLedgers(
                 bookieId.getId(),
                 ledgerIds.size(),
+                findings.unavailable().stream().filter(isNeeded).count(),
                 Lists.transform(findings.incomplete(), LedgerMetadata::getLedgerId),
                 exposedZones);
         isFullyReplicated = ledgerIds.isEmpty();
-        hasAllCopies = findings.incomplete().stream().noneMatch(metadata -> ledgerIds.contains(metadata.getLedgerId()));
+        if (findings.incomplete().stream().anyMatch(isNeeded)) {
+            unreadyReason = INCOMPLETE_REASON;
+        } else {
+            unreadyReason = findings.misplaced().stream().filter(isNeeded).anyMatch(ledgerCopies::needsRebuild)
+                    ? REBUILD_REASON
+                    : "";
+        }
     }
 
     /** Returns the IDs of the ledgers that are not orphans. */

@@ -32,13 +32,16 @@ public record StorageMembership(MetadataStore metadata) {
     private static final String PATH = "/storage-members";
     private static final int FORMAT_VERSION = 3;
     private static final int MAX_REPLACED_IDS = 1000;
-    private static final int MAX_REPORTED_IDS = 1000;
+    static final int MAX_REPORTED_IDS = 1000;
+
+    /** The cluster version from which a report has {@code unavailable_ledger_count}. */
+    private static final int UNAVAILABLE_COUNT_VERSION = 2;
 
     StorageMembers readMembers() throws Exception {
         return decodeMembers(await(metadata.read(PATH)));
     }
 
-    List<StorageMember> listMembers() throws Exception {
+    public List<StorageMember> listMembers() throws Exception {
         return readMembers().getMembersList();
     }
 
@@ -124,11 +127,17 @@ public record StorageMembership(MetadataStore metadata) {
 
     /** Stores the result of a member's audit. */
     void reportUnderReplicatedLedgers(
-            String bookieId, long ledgerCount, List<Long> incompleteLedgerIds, Set<String> exposedZones)
+            String bookieId,
+            long ledgerCount,
+            long unavailableCount,
+            List<Long> incompleteLedgerIds,
+            Set<String> exposedZones)
             throws Exception {
         updateMember(
                 bookieId,
                 member -> member.setUnderReplicatedLedgerCount(ledgerCount)
+                        .setUnavailableLedgerCount(
+                                member.getFinalizedVersion() >= UNAVAILABLE_COUNT_VERSION ? unavailableCount : 0)
                         .clearExposedZones()
                         .addAllExposedZones(exposedZones)
                         .clearIncompleteLedgerIds()

@@ -192,6 +192,7 @@ public final class StorageMonitor implements AutoCloseable {
      */
     private StorageStatus.Builder describeReplication(Metadata latest, Set<BookieId> registered) {
         long ledgerCount = usesBundledBookies ? 0 : latest.markCount();
+        long unavailableCount = 0;
         List<String> unauditedNames = new ArrayList<>();
         Set<String> exposedZones = new TreeSet<>();
         for (StorageMember member : latest.members()) {
@@ -204,10 +205,13 @@ public final class StorageMonitor implements AutoCloseable {
             exposedZones.addAll(member.getExposedZonesList());
             if (!member.hasUnderReplicatedLedgerCount() || !latest.registered().contains(bookie)) {
                 unauditedNames.add(member.getName());
+            } else {
+                unavailableCount = Math.max(unavailableCount, member.getUnavailableLedgerCount());
             }
         }
         var replication = StorageStatus.newBuilder()
                 .setUnderReplicatedLedgerCount(ledgerCount)
+                .setUnavailableLedgerCount(unavailableCount)
                 .addAllExposedZones(exposedZones);
         Set<BookieId> incompatible =
                 Sets.filter(registered, connection.resultNow().placement()::isIncompatible);

@@ -69,6 +69,19 @@ record StorageTopology(
                 Sets.union(departing, bookies).immutableCopy());
     }
 
+    /** Returns the topology of one ledger whose copies on {@code bookies} do not count, as if those disks were replaced. */
+    StorageTopology discardCopies(Set<BookieId> bookies) {
+        return bookies.isEmpty()
+                ? this
+                : new StorageTopology(
+                        Maps.filterKeys(machines, bookie -> !bookies.contains(bookie)),
+                        writable,
+                        members,
+                        Sets.union(replaced, bookies),
+                        zones,
+                        departing);
+    }
+
     /** Returns whether the bookie's disk is gone, so that waiting for it cannot return an entry. */
     boolean isReplaced(BookieId bookie) {
         return replaced.contains(bookie) && !machines.containsKey(bookie);

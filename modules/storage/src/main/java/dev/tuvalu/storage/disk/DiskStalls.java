@@ -1,5 +1,7 @@
 package dev.tuvalu.storage.disk;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.tuvalu.api.v1.StorageStatus;
@@ -12,7 +14,7 @@ import java.util.Map;
  * in which another counter has advanced counts, so a loss of the quorum reports no server.
  *
  * <p>A coordinator outside the quorum writes its counter through another server, but its disk receives no transaction, so it
- * counts as stalled too. Thread-safe.
+ * counts as stalled too. So does one that completes no poll, because it reaches no server of a quorum. Thread-safe.
  */
 public final class DiskStalls {
     public static final Duration POLL_INTERVAL = DiskCounter.INTERVAL.multipliedBy(2);
@@ -26,9 +28,22 @@ public final class DiskStalls {
     /** Longer than the absence of a leader that has resigned. */
     private static final int MIN_POLLS_OUTSIDE_QUORUM = 5;
 
+    private static final Duration POLL_TIMEOUT = POLL_INTERVAL.multipliedBy(MIN_STALLED_POLLS);
+
     private Map<String, Long> previousCounters = Map.of();
     private Map<String, Integer> stalledPollCounts = Map.of();
     private int pollCountOutsideQuorum;
+
+    /** Runs from the first poll on. */
+    private final Stopwatch sinceLatestPoll;
+
+    public DiskStalls() {
+        this(Ticker.systemTicker());
+    }
+
+    DiskStalls(Ticker ticker) {
+        sinceLatestPoll = Stopwatch.createUnstarted(ticker);
+    }
 
     /** {@code counters} are the recorded values by node name. {@code isInQuorum} describes the polling coordinator. */
     public synchronized void recordPoll(Map<String, Long> counters, boolean isInQuorum) {
@@ -38,10 +53,13 @@ public final class DiskStalls {
                 difference.entriesInCommon().keySet(), name -> stalledPollCounts.getOrDefault(name, 0) + increment);
         pollCountOutsideQuorum = isInQuorum ? 0 : pollCountOutsideQuorum + increment;
         previousCounters = ImmutableMap.copyOf(counters);
+        sinceLatestPoll.reset().start();
     }
 
     public synchronized boolean isOwnDiskStalled() {
-        return isStalled(OWN_NAME) || pollCountOutsideQuorum >= MIN_POLLS_OUTSIDE_QUORUM;
+        return isStalled(OWN_NAME)
+                || pollCountOutsideQuorum >= MIN_POLLS_OUTSIDE_QUORUM
+                || sinceLatestPoll.elapsed().compareTo(POLL_TIMEOUT) >= 0;
     }
 
     /** Returns {@code status} with a replication error if a writable node is stalled, because its new copies are not durable. */

@@ -3,7 +3,9 @@ package dev.tuvalu.storage.disk;
 import static dev.tuvalu.storage.disk.DiskStalls.OWN_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import dev.tuvalu.api.v1.StorageStatus;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +15,27 @@ class DiskStallsTest {
             .addNodes(StorageStatus.Node.newBuilder().setName("storage-1").setState("missing"))
             .build();
 
-    private final DiskStalls stalls = new DiskStalls();
+    private long nowNanos;
+
+    private final DiskStalls stalls = new DiskStalls(new Ticker() {
+        @Override
+        public long read() {
+            return nowNanos;
+        }
+    });
+
+    @Test
+    void reportsTheOwnDiskAfterTenSecondsWithoutACompletedPoll() {
+        stalls.recordPoll(Map.of(OWN_NAME, 0L), /* isInQuorum= */ true);
+        nowNanos += Duration.ofSeconds(9).toNanos();
+        assertThat(stalls.isOwnDiskStalled()).isFalse();
+
+        nowNanos += Duration.ofSeconds(1).toNanos();
+        assertThat(stalls.isOwnDiskStalled()).isTrue();
+
+        stalls.recordPoll(Map.of(OWN_NAME, 1L), /* isInQuorum= */ true);
+        assertThat(stalls.isOwnDiskStalled()).isFalse();
+    }
 
     @Test
     void reportsTheOwnDiskFromTheTenthStalledPollUntilItsCounterAdvances() {
