@@ -8,6 +8,7 @@ import dev.tuvalu.storage.common.PeriodicTask;
 import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.storage.disk.DiskStalls;
+import dev.tuvalu.storage.disk.ProcessRestart;
 import dev.tuvalu.storage.proto.QuorumWait;
 import dev.tuvalu.storage.proto.StopConfirmation;
 import dev.tuvalu.storage.zookeeper.QuorumMember;
@@ -67,6 +68,7 @@ public final class CoordinatorServer implements AutoCloseable {
             return new CoordinatorServer(
                     Optional.of(QuorumMember.start(settings, server, new MemberReader(server.machine()))));
         } catch (IOException e) {
+            ProcessRestart.restartAfterDiskError(e);
             throw new UncheckedIOException("Cannot start the coordinator: " + e.getMessage(), e);
         }
     }

@@ -24,6 +24,7 @@ import dev.tuvalu.storage.disk.CounterProgress;
 import dev.tuvalu.storage.disk.DiskCounter;
 import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.GuardedLedgerStorage;
+import dev.tuvalu.storage.disk.PageCache;
 import dev.tuvalu.storage.disk.ProcessRestart;
 import dev.tuvalu.storage.disk.StopWitness;
 import dev.tuvalu.storage.disk.VersionFile;
@@ -97,6 +98,7 @@ public final class StorageServer implements AutoCloseable {
         ProcessRestart.waitForDiskSpace(settings.dataDirectory(), BookieDisk.measureJournalBytes(settings));
         directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
         lockedAtNanos = System.nanoTime();
+        PageCache.syncAndEvictFiles(BookieDisk.getBookieDirectory(settings));
         var _ = VersionFile.open(BookieDisk.getBookieDirectory(settings));
         witness = new StopWitness(BookieDisk.getBookieDirectory(settings), settings.machine());
         configuration = BookKeeperConfigurations.createBookieConfiguration(storageSettings, settings);
@@ -112,6 +114,7 @@ public final class StorageServer implements AutoCloseable {
         try {
             server = new StorageServer(config);
         } catch (IOException e) {
+            ProcessRestart.restartAfterDiskError(e);
             throw new UncheckedIOException("Cannot start the storage node: " + e.getMessage(), e);
         }
         Thread.ofPlatform().name("bookie-launcher").start(() -> {
@@ -302,9 +305,8 @@ public final class StorageServer implements AutoCloseable {
             return;
         }
         if (ready.isDone()) {
-            ProcessRestart.restartProcess(error);
-        } else {
-            ProcessRestart.restartIfDiskIsFull(settings.dataDirectory(), error);
+            throw ProcessRestart.restartProcess(error);
         }
+        ProcessRestart.restartOrHalt(settings.dataDirectory(), error);
     }
 }

@@ -4,6 +4,7 @@ import dev.tuvalu.core.security.TlsSettings;
 import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.storage.disk.GuardedLedgerStorage;
+import dev.tuvalu.storage.disk.JournalChannelProvider;
 import dev.tuvalu.storage.zookeeper.DisposableSession;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -107,6 +108,7 @@ public final class BookKeeperConfigurations {
         bookie.setJournalDirName(BookieDisk.getJournalDirectory(server).toString());
         bookie.setLedgerDirNames(
                 new String[] {BookieDisk.getLedgerDirectory(server).toString()});
+        bookie.setJournalChannelProvider(JournalChannelProvider.class.getName());
         bookie.setJournalMaxGroupWaitMSec(1);
         bookie.setJournalFlushWhenQueueEmpty(true);
         bookie.setJournalMaxMemorySizeMb((2L * ServerSettings.MAX_FRAME_BYTES) >> 20);

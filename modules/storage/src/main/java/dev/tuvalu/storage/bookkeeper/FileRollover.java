@@ -5,6 +5,7 @@ import static dev.tuvalu.storage.common.BlockingCalls.await;
 import com.google.common.base.Stopwatch;
 import dev.tuvalu.storage.common.PrivateFields;
 import dev.tuvalu.storage.disk.GuardedLedgerStorage;
+import dev.tuvalu.storage.disk.ProcessRestart;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.Bookie;
@@ -37,7 +38,9 @@ public final class FileRollover {
     }
 
     public void requestDueRollover() throws Exception {
-        if (stopwatch.elapsed().compareTo(interval) < 0) {
+        // A failed write would end the run of a node that can still serve reads.
+        if (stopwatch.elapsed().compareTo(interval) < 0
+                || ProcessRestart.lacksSpace(journal.getJournalDirectory().toPath(), /* extraBytes= */ 0)) {
             return;
         }
         LogMark mark = syncJournal();

@@ -17,18 +17,20 @@ public final class DurableFiles {
         void writeContent(Path emptyFile) throws IOException;
     }
 
-    /** Atomically replaces {@code file} with a new file. */
+    /** Atomically replaces {@code file} with a new file. A lack of space leaves it unchanged; see {@link DurableWrites}. */
     public static void replaceFile(Path file, ContentWriter writer) throws IOException {
         Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
-        Files.deleteIfExists(temporary);
-        writer.writeContent(Files.createFile(temporary));
-        syncPath(temporary);
+        DurableWrites.runTemporaryWrite(() -> {
+            Files.deleteIfExists(temporary);
+            writer.writeContent(Files.createFile(temporary));
+            syncPath(temporary);
+        });
         renamePath(temporary, file);
     }
 
     public static void renamePath(Path source, Path target) throws IOException {
-        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-        syncPath(getParent(target));
+        DurableWrites.runTemporaryWrite(() -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
+        DurableWrites.runWrite(() -> syncPath(getParent(target)));
     }
 
     /** Creates {@code directory} and its missing parents, accessible only to their owner. */

@@ -64,7 +64,7 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
     private static final Logger LOGGER = LoggerFactory.getLogger(GuardedLedgerStorage.class);
 
     public interface StopListener {
-        /** Runs once every acknowledged entry is flushed, and the bookie accepts no further one. */
+        /** Runs once every acknowledged entry is flushed, and the files are closed. */
         void handleStop(StorageStop stop) throws IOException;
     }
 
@@ -91,6 +91,7 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
     private volatile ReplayListener onReplayed = highestLedgerId -> highestLedgerId + 1;
     private volatile Runnable beforeShutdown = () -> {};
     private volatile @Nullable VerifyingEntryLogger entryLogger;
+    private volatile @Nullable FailStopDirectoryStorage directoryStorage;
     private volatile long firstNewLedgerId;
     private volatile Callable<Set<Long>> readOpenLedgerIds = Set::of;
     private volatile Set<Long> openLedgerIdsAtStart = Set.of();
@@ -147,9 +148,14 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
     @Override
     public long addEntry(ByteBuf entry) throws IOException, BookieException {
         long ledgerId = entry.getLong(entry.readerIndex());
-        long entryId = super.addEntry(entry);
-        highestAddedEntryIds.merge(ledgerId, entryId, Math::max);
-        return entryId;
+        lockOpenIndex();
+        try {
+            long entryId = super.addEntry(entry);
+            highestAddedEntryIds.merge(ledgerId, entryId, Math::max);
+            return entryId;
+        } finally {
+            indexLock.readLock().unlock();
+        }
     }
 
     /**
@@ -256,17 +262,19 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
             throws IOException {
         unverifiedLogger.close();
         entryLogger = new VerifyingEntryLogger(configuration, ledgerDirectories, allocator, this);
-        return super.newSingleDirectoryDbLedgerStorage(
+        directoryStorage = new FailStopDirectoryStorage(
                 configuration,
                 ledgerManager,
                 ledgerDirectories,
                 indexDirectories,
                 entryLogger,
                 stats,
+                allocator,
                 writeCacheBytes,
                 readCacheBytes,
                 readAheadCount,
                 readAheadBytes);
+        return directoryStorage;
     }
 
     /** Closes the open entry log, which makes it eligible for deletion and compaction. */
@@ -290,11 +298,6 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
             return;
         }
         beforeShutdown.run();
-        try {
-            onStopped.handleStop(uncertainLedgers.describeStop(readLastEntryIds()));
-        } catch (IOException e) {
-            LOGGER.warn("Cannot record a clean stop", e);
-        }
         indexLock.writeLock().lock();
         try {
             isClosed = true;
@@ -302,6 +305,15 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
             indexLock.writeLock().unlock();
         }
         super.shutdown();
+        try {
+            Map<Long, Long> lastEntryIds = requireNonNull(directoryStorage).readClosedIndex();
+            // If the index lacks an entry that this process has added, the next start finds that ledger shortened.
+            lastEntryIds.replaceAll(
+                    (ledgerId, entryId) -> Math.max(entryId, highestAddedEntryIds.getOrDefault(ledgerId, -1L)));
+            onStopped.handleStop(uncertainLedgers.describeStop(lastEntryIds));
+        } catch (IOException e) {
+            LOGGER.warn("Cannot record a clean stop", e);
+        }
     }
 
     /** Flushes first, so that the index has every entry. */

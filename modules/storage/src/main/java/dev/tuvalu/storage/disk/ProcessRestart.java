@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
-import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.core.runtime.FatalErrors;
 import java.io.File;
@@ -37,42 +36,88 @@ public final class ProcessRestart {
     private static final int F_SETFD = 2;
     private static final int FD_CLOEXEC = 1;
 
+    private static volatile boolean isRestarting;
+
     private ProcessRestart() {}
 
-    /** Blocks a restarted process until {@code directory} has space for its start, which also writes {@code replayBytes}. */
+    /**
+     * Blocks a restarted process until {@code directory} accepts writes, and has space for its start, which also writes {@code
+     * replayBytes}. A disk that stays full or broken therefore costs one restart.
+     */
     public static void waitForDiskSpace(Path directory, long replayBytes) {
-        while (Boolean.getBoolean(RESTARTED_PROPERTY) && lacksSpace(directory, MIN_FREE_BYTES + replayBytes)) {
+        while (Boolean.getBoolean(RESTARTED_PROPERTY)
+                && (lacksSpace(directory, replayBytes) || !isWritable(directory))) {
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
     }
 
-    /** Restarts the process if a full disk can explain {@code error}, and otherwise halts it. */
-    public static void restartIfDiskIsFull(Path directory, Throwable error) {
-        if (lacksSpace(directory, MIN_FREE_BYTES)
-                || Throwables.getStackTraceAsString(error).contains("No space left on device")) {
-            restartProcess(error);
-        } else {
-            FatalErrors.haltProcess(error);
-        }
+    /** Returns whether {@code directory} has less free space than a start needs, plus {@code extraBytes}. */
+    public static boolean lacksSpace(Path directory, long extraBytes) {
+        return Files.exists(directory) && directory.toFile().getUsableSpace() < MIN_FREE_BYTES + extraBytes;
     }
 
-    /** Halts the process if it cannot be restarted. */
-    public static synchronized void restartProcess(Throwable error) {
-        try {
-            LOGGER.error(
-                    "Restarting once the data directory has {} free bytes, and space to replay a journal: {}",
-                    MIN_FREE_BYTES,
-                    error.getMessage(),
-                    error);
-            executeAgain();
-        } catch (Throwable failure) {
-            error.addSuppressed(failure);
+    /** Restarts the process if a full or failing disk can explain {@code error}, and otherwise halts it. */
+    public static void restartOrHalt(Path directory, Throwable error) {
+        if (lacksSpace(directory, /* extraBytes= */ 0)) {
+            throw restartProcess(error);
         }
+        restartAfterDiskError(error);
         FatalErrors.haltProcess(error);
     }
 
-    private static boolean lacksSpace(Path directory, long sizeBytes) {
-        return Files.exists(directory) && directory.toFile().getUsableSpace() < sizeBytes;
+    /** Returns only if {@code error} has another cause than a full or failing disk. */
+    public static void restartAfterDiskError(Throwable error) {
+        if (DurableWrites.isSpaceError(error) || DurableWrites.isDeviceError(error)) {
+            throw restartProcess(error);
+        }
+    }
+
+    /** Halts the process if it has received SIGTERM, or cannot be restarted. Never returns; the result lets a caller write {@code throw}. */
+    public static AssertionError restartProcess(Throwable error) {
+        synchronized (ProcessRestart.class) {
+            isRestarting = true;
+            try {
+                if (!isShuttingDown()) {
+                    LOGGER.error(
+                            "Restarting once the data directory accepts writes, and has {} free bytes and space to replay a journal: {}",
+                            MIN_FREE_BYTES,
+                            error.getMessage(),
+                            error);
+                    executeAgain();
+                }
+            } catch (Throwable failure) {
+                error.addSuppressed(failure);
+            }
+            FatalErrors.haltProcess(error);
+            return new AssertionError(error);
+        }
+    }
+
+    /** Keeps a thread from acting on its own write after another thread's has failed. */
+    static void blockDuringRestart() {
+        while (isRestarting) {
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+    }
+
+    private static boolean isShuttingDown() {
+        try {
+            Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
+            return false;
+        } catch (IllegalStateException _) {
+            return true;
+        }
+    }
+
+    private static boolean isWritable(Path directory) {
+        try {
+            Path probe = Files.write(Files.createDirectories(directory).resolve("write-probe"), new byte[1]);
+            DurableFiles.syncPath(probe);
+            Files.delete(probe);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private static void executeAgain() throws Throwable {
@@ -90,8 +135,8 @@ public final class ProcessRestart {
         }
         MemorySegment executable = arena.allocateFrom(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        MethodHandle execv = linkFunction("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
-        MethodHandle fcntl = linkFunction(
+        MethodHandle execv = LibC.linkFunction("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+        MethodHandle fcntl = LibC.linkFunction(
                 "fcntl",
                 FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
                 Linker.Option.firstVariadicArg(2));
@@ -103,11 +148,5 @@ public final class ProcessRestart {
             }
         }
         throw new IOException("execv returned " + execv.invoke(executable, pointers));
-    }
-
-    @SuppressWarnings("restricted")
-    private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
     }
 }

@@ -1,9 +1,12 @@
 package dev.tuvalu.storage.disk;
 
+import com.google.common.collect.Maps;
 import dev.tuvalu.storage.proto.StorageStop;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The ledgers of which a storage node may have lost acknowledged entries without a trace. After a crash these are all that exist. A
@@ -14,6 +17,14 @@ import java.util.concurrent.ConcurrentHashMap;
  * successor that acknowledged anything, and no other storage node is needed to tell. Thread-safe.
  */
 final class UncertainLedgers {
+    private static final Logger LOGGER = LoggerFactory.getLogger(UncertainLedgers.class);
+
+    /**
+     * No ledger has this ID. A stop lists it, without entries, if its process would have ended at a failed write. Earlier releases
+     * read that as an empty ledger, and their own stops can lack acknowledged entries.
+     */
+    private static final long VERIFIED_STOP_KEY = -1;
+
     private final long uncertainBelow;
     private final Set<Long> synchronizedIds = ConcurrentHashMap.newKeySet();
 
@@ -22,14 +33,26 @@ final class UncertainLedgers {
         this.uncertainBelow = uncertainBelow;
     }
 
-    /** Trusts {@code stop} only if each ledger still ends as it did then; {@code lastEntryIds} is by ledger ID. */
+    /** Trusts {@code stop} for the ledgers that still end as they did then; {@code lastEntryIds} is by ledger ID. */
     static UncertainLedgers resumeAfter(StorageStop stop, Map<Long, Long> lastEntryIds, long firstNewLedgerId) {
-        if (stop.getLastEntryIdsMap().entrySet().stream()
-                .anyMatch(last -> lastEntryIds.getOrDefault(last.getKey(), -1L) < last.getValue())) {
+        if (!stop.containsLastEntryIds(VERIFIED_STOP_KEY)) {
+            LOGGER.info("The last stop counts as a crash, because its release continued after failed writes");
             return new UncertainLedgers(firstNewLedgerId);
         }
-        var ledgers = new UncertainLedgers(stop.getUncertainBelow());
-        ledgers.synchronizedIds.addAll(stop.getSynchronizedLedgerIdsList());
+        var atStop = new UncertainLedgers(stop.getUncertainBelow());
+        atStop.synchronizedIds.addAll(stop.getSynchronizedLedgerIdsList());
+        Set<Long> shortenedIds = Maps.filterEntries(
+                        stop.getLastEntryIdsMap(),
+                        last -> lastEntryIds.getOrDefault(last.getKey(), -1L) < last.getValue())
+                .keySet();
+        if (shortenedIds.isEmpty()) {
+            return atStop;
+        }
+        LOGGER.warn("These ledgers have lost entries since the clean stop: {}", shortenedIds);
+        var ledgers = new UncertainLedgers(firstNewLedgerId);
+        lastEntryIds.keySet().stream()
+                .filter(ledgerId -> !shortenedIds.contains(ledgerId) && !atStop.containsLedger(ledgerId))
+                .forEach(ledgers::markSynchronized);
         return ledgers;
     }
 
@@ -49,6 +72,7 @@ final class UncertainLedgers {
                 .setUncertainBelow(uncertainBelow)
                 .addAllSynchronizedLedgerIds(synchronizedIds)
                 .putAllLastEntryIds(lastEntryIds)
+                .putLastEntryIds(VERIFIED_STOP_KEY, -1)
                 .build();
     }
 }

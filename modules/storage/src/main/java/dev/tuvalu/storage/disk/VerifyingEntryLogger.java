@@ -2,6 +2,7 @@ package dev.tuvalu.storage.disk;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Throwables;
 import dev.tuvalu.storage.common.PrivateFields;
 import dev.tuvalu.storage.common.ServerSettings;
 import io.netty.buffer.AbstractByteBufAllocator;
@@ -58,7 +59,6 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
 
     private final Path directory;
     private final Owner owner;
-    private final LedgerDirsManager directories;
     private final Duration maxGarbageAge;
     private final File journalDirectory;
     private final SpaceReclaimer reclaimer = new SpaceReclaimer(Executors.newSingleThreadExecutor(
@@ -71,7 +71,6 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
         this.directory = directories.getAllLedgerDirs().getFirst().toPath();
         this.journalDirectory = BookieImpl.getCurrentDirectory(configuration.getJournalDirs()[0]);
         this.owner = owner;
-        this.directories = directories;
         this.maxGarbageAge =
                 Duration.ofMillis(configuration.getLong(GuardedLedgerStorage.MAX_GARBAGE_AGE_PROPERTY, Long.MAX_VALUE));
     }
@@ -79,7 +78,7 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
     /** Synchronized, because a concurrent call would return before the files that the first has taken are durable. */
     @Override
     public synchronized void flush() throws IOException {
-        super.flush();
+        DurableWrites.runWrite(super::flush);
         reclaimJournalFiles();
     }
 
@@ -100,15 +99,23 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
     }
 
     /** Closes the open file, and starts another. */
-    synchronized void rollEntryLog() throws Exception {
-        // Fails on a full disk, before the open file has received its trailer.
-        directories.getWritableLedgerDirsForNewLog();
-        MethodUtils.invokeMethod(
-                PrivateFields.readField(this, "entryLogManager", Object.class),
-                /* forceAccess= */ true,
-                "createNewLog",
-                UNASSIGNED_LEDGER_ID);
+    synchronized void rollEntryLog() throws IOException {
+        try {
+            MethodUtils.invokeMethod(
+                    PrivateFields.readField(this, "entryLogManager", Object.class),
+                    /* forceAccess= */ true,
+                    "createNewLog",
+                    UNASSIGNED_LEDGER_ID);
+        } catch (ReflectiveOperationException e) {
+            throw ProcessRestart.restartProcess(Throwables.getRootCause(e));
+        }
         flush();
+    }
+
+    @Override
+    public CompactionEntryLog newCompactionLog(long sourceLogId) throws IOException {
+        return new FailStopCompactionLog(
+                DurableWrites.callTemporaryWrite(() -> super.newCompactionLog(sourceLogId)), directory);
     }
 
     @Override

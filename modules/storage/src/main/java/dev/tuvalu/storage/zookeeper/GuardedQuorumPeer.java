@@ -10,6 +10,8 @@ import dev.tuvalu.core.runtime.UnsupportedVersionException;
 import dev.tuvalu.core.storage.MetadataStore;
 import dev.tuvalu.storage.common.PrivateFields;
 import dev.tuvalu.storage.disk.DiskCounter;
+import dev.tuvalu.storage.disk.DurableFiles;
+import dev.tuvalu.storage.disk.DurableWrites;
 import dev.tuvalu.storage.proto.PeerRuns.Runs;
 import dev.tuvalu.storage.zookeeper.VotingGuard.Report;
 import java.io.IOException;
@@ -101,6 +103,24 @@ final class GuardedQuorumPeer extends QuorumPeer {
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot open " + files.getSnapDir(), e);
         }
+    }
+
+    @Override
+    public void setCurrentEpoch(long epoch) throws IOException {
+        writeEpochFile(() -> super.setCurrentEpoch(epoch));
+    }
+
+    @Override
+    public void setAcceptedEpoch(long epoch) throws IOException {
+        writeEpochFile(() -> super.setAcceptedEpoch(epoch));
+    }
+
+    /** ZooKeeper renames the file without syncing its directory. */
+    private void writeEpochFile(DurableWrites.Write write) throws IOException {
+        DurableWrites.runWrite(() -> {
+            write.run();
+            DurableFiles.syncPath(getTxnFactory().getSnapDir().toPath());
+        });
     }
 
     @Override

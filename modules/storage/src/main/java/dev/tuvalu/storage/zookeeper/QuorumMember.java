@@ -13,6 +13,7 @@ import dev.tuvalu.storage.disk.DiskRecord;
 import dev.tuvalu.storage.disk.DiskStalls;
 import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.MetadataRollbacks;
+import dev.tuvalu.storage.disk.PageCache;
 import dev.tuvalu.storage.disk.ProcessRestart;
 import dev.tuvalu.storage.disk.VersionFile;
 import dev.tuvalu.storage.proto.CoordinatorStop;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.ExitCode;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
@@ -102,6 +104,7 @@ public final class QuorumMember {
         directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
         directory = settings.dataDirectory().resolve("zookeeper");
         DurableFiles.createDirectories(directory);
+        PageCache.syncAndEvictFiles(directory);
         versionFile = VersionFile.open(directory);
         String node = GuardedQuorumPeer.getNodeName(serverId);
         files = new CoordinatorFiles(directory);
@@ -134,8 +137,7 @@ public final class QuorumMember {
     public static QuorumMember start(StorageSettings storage, ServerSettings settings, StorageNodeReader storageNodes)
             throws IOException {
         QuorumMember member = new QuorumMember(storage, settings, storageNodes);
-        ServiceUtils.setSystemExitProcedure(status -> ProcessRestart.restartIfDiskIsFull(
-                member.directory, new IOException("ZooKeeper has stopped with status " + status)));
+        ServiceUtils.setSystemExitProcedure(member::handleExit);
         member.startThread("zookeeper-server", member::runPeer);
         member.startThread("voting-guard", member::superviseGuard);
         return member;
@@ -239,12 +241,21 @@ public final class QuorumMember {
         }
     }
 
+    /** ZooKeeper has logged the cause. */
+    private void handleExit(int status) {
+        var error = new IOException("ZooKeeper has stopped with status " + status);
+        if (status == ExitCode.TXNLOG_ERROR_TAKING_SNAPSHOT.getValue()) {
+            throw ProcessRestart.restartProcess(error);
+        }
+        ProcessRestart.restartOrHalt(directory, error);
+    }
+
     private void startThread(String name, PeriodicTask.Step body) {
         Thread.ofPlatform().name(name).daemon().start(() -> {
             try {
                 body.run();
             } catch (Exception | Error e) {
-                ProcessRestart.restartIfDiskIsFull(directory, e);
+                ProcessRestart.restartOrHalt(directory, e);
             }
         });
     }
@@ -357,7 +368,7 @@ public final class QuorumMember {
             record.withProgress(Math.max(record.counter(), peer.getRecordedCounter(peer.getMyId())), false)
                     .write(directory);
         } catch (IOException e) {
-            ProcessRestart.restartIfDiskIsFull(directory, e);
+            ProcessRestart.restartOrHalt(directory, e);
         }
         ready.complete(null);
     }

@@ -46,7 +46,7 @@ final class RunRegistry {
             MessageFiles.writeMessage(file, updated);
             stored = updated;
         } catch (IOException e) {
-            ProcessRestart.restartIfDiskIsFull(file.resolveSibling(""), e);
+            ProcessRestart.restartOrHalt(file.resolveSibling(""), e);
         }
         return true;
     }

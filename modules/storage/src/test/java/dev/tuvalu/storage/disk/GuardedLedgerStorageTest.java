@@ -5,11 +5,14 @@ import static dev.tuvalu.storage.disk.VerifyingEntryLoggerTest.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.tuvalu.storage.proto.StorageStop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
@@ -22,14 +25,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class GuardedLedgerStorageTest {
-    private final GuardedLedgerStorage storage = new GuardedLedgerStorage();
+    private GuardedLedgerStorage storage;
 
     @TempDir
     private Path directory;
 
     @BeforeEach
     void openStorage() throws Exception {
-        Files.createDirectory(directory.resolve("current"));
+        storage = new GuardedLedgerStorage();
+        Files.createDirectories(directory.resolve("current"));
         var configuration = new ServerConfiguration().setLedgerDirNames(new String[] {directory.toString()});
         configuration.setBookieId("test");
         configuration.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 4);
@@ -73,6 +77,23 @@ class GuardedLedgerStorageTest {
         assertThatIllegalStateException().isThrownBy(() -> storage.entryExists(LEDGER_ID, 0));
         assertThatIllegalStateException().isThrownBy(() -> storage.getEntry(LEDGER_ID, 0));
         assertThatIllegalStateException().isThrownBy(storage::flush);
+        assertThatIllegalStateException().isThrownBy(() -> storage.addEntry(createEntry(1)));
+    }
+
+    @Test
+    void cleanStopMatchesTheFilesAlthoughTheCollectorDeletesALedgerMeanwhile() throws Exception {
+        storage.addEntry(createEntry(0));
+        List<StorageStop> stops = new ArrayList<>();
+        storage.setStopListener(stop -> {
+            stops.add(stop);
+            storage.deleteLedger(LEDGER_ID);
+        });
+
+        storage.shutdown();
+        openStorage();
+
+        assertThat(stops.getFirst().getLastEntryIdsMap()).containsEntry(LEDGER_ID, 0L);
+        assertThat(storage.entryExists(LEDGER_ID, 0)).isTrue();
     }
 
     private long readLastEntryId() throws Exception {
