@@ -54,6 +54,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Spare capacity, and two detectors fewer](spare-capacity.md)
 - [Dormant rows on local disks](dormant-rows.md)
 - [The end of memory](end-of-memory.md)
+- [The account of a process's memory](memory-account.md)
 - [The active set](active-set.md)
 
 ## Replication and serving

@@ -17,6 +17,7 @@ import dev.tuvalu.frontend.PublicServer;
 import dev.tuvalu.log.OrphanLedgerDetector;
 import dev.tuvalu.node.disk.LocalDisk;
 import dev.tuvalu.node.disk.PeakFileSampler;
+import dev.tuvalu.node.memory.MemoryAccount;
 import dev.tuvalu.node.warmup.ThreadPriorities;
 import dev.tuvalu.node.warmup.WarmUp;
 import dev.tuvalu.storage.CoordinatorServer;
@@ -86,6 +87,7 @@ public final class NodeRuntime implements AutoCloseable {
         StorageServer server = StorageServer.start(
                 storageConfig, storageConfig.getDuration("checkpoint.interval"), OrphanLedgerDetector::selectOrphans);
         PrometheusMeterRegistry metrics = NodeMonitoring.createMetrics(resources);
+        MemoryAccount.registerMeters(metrics);
         resources.addResource(NodeMonitoring.startListener(config, settings, metrics, server::getUnreadyReason));
         resources.addResource(
                 StopWitnessTask.start(server, settings.coordinators(), SecuritySettings.fromConfig(storageConfig)));
@@ -117,6 +119,9 @@ public final class NodeRuntime implements AutoCloseable {
         coordinator.ifPresent(server -> QuorumWaits.registerHandlers(transport, server));
         PrometheusMeterRegistry metrics = NodeMonitoring.createMetrics(resources);
         transport.bindTo(metrics);
+        if (settings.role() == Role.COORDINATOR || settings.role() == Role.INGEST) {
+            MemoryAccount.registerMeters(metrics);
+        }
         List<EventLoop> dataLoops = IntStream.range(0, Math.min(coreCount, MAX_DATA_LOOPS))
                 .<EventLoop>mapToObj(index -> resources.addResource(new ThreadEventLoop("data-" + index)))
                 .toList();
@@ -153,7 +158,7 @@ public final class NodeRuntime implements AutoCloseable {
         NodeServices services = switch (settings.role()) {
             case INGEST -> startIngest(assembler, connectStorage(cluster, metrics), warmUp);
             case TRAINER -> startTrainer(assembler, connectStorage(cluster, metrics), context, warmUp);
-            default -> startReplica(assembler, createTableMemory(openDisk(context)), warmUp, metrics);
+            default -> startReplica(assembler, createTableMemory(openDisk(context), metrics), warmUp, metrics);
         };
         resources.addResource(QuorumWaitMonitor.start(assembler, transport, settings.coordinators()));
         var frontend = FrontendSettings.fromConfig(config, settings.listenHost(), settings.getPublicPort());
@@ -175,9 +180,11 @@ public final class NodeRuntime implements AutoCloseable {
         return member == null || !member.getReady() ? "No placement lists this coordinator as ready yet" : "";
     }
 
-    private TableMemory createTableMemory(DormantDisk disk) {
-        return new TableMemory(
+    private TableMemory createTableMemory(DormantDisk disk, MeterRegistry metrics) {
+        var memory = new TableMemory(
                 disk, CacheLimits.createShared(TableSettings.fromConfig(config).maxMemoryBytes()));
+        resources.addResource(MemoryAccount.startAccount(metrics, memory));
+        return memory;
     }
 
     private DormantDisk openDisk(NodeContext context) {
@@ -200,7 +207,8 @@ public final class NodeRuntime implements AutoCloseable {
             resources.addResource(new PeakFileSampler(context, storage, disk));
         }
         var isWarm = new AtomicBoolean();
-        NodeServices services = assembler.startTrainer(storage, createTableMemory(disk), isWarm::get);
+        NodeServices services =
+                assembler.startTrainer(storage, createTableMemory(disk, context.metrics()), isWarm::get);
         var _ = warmUp.compileTrainingPath(
                         () -> assembler.getCluster().getView().isWriterOrWorker(settings.name()))
                 .whenComplete((_, _) -> isWarm.set(true));

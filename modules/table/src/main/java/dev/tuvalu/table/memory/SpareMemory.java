@@ -8,31 +8,32 @@ import java.lang.ref.Reference;
 import java.util.function.LongSupplier;
 
 /**
- * Gives the cache of dormant rows the part of {@code table.max_memory} that the tables have never used. The node with the least memory per
- * row sets the capacity, so most nodes have much of it. Thread-safe.
+ * Gives the cache of dormant rows the part of {@code table.max_memory} that the tables have never used, as far as the machine has it.
+ * The node with the least memory per row sets the capacity, so most nodes have much of it. Thread-safe.
+ *
+ * @param machineSpareBytes the memory that the machine or container can spare, including the cache's current size
  */
-record SpareMemory(CacheLimits limits, LongSupplier peakTableBytes, LongSupplier fileBytes) implements CacheMemory {
-    /** Tables grow into the rest while the cache shrinks. */
-    private static final double TAKEN_FRACTION = 0.875;
-
-    private static final double MIN_GROWTH_FACTOR = 1.25;
-
-    /** The first size holds the first demoted rows, so that they cause no burst of reads. */
-    private static final int TABLE_BYTES_PER_CACHE_BYTE = 4;
-
+record SpareMemory(CacheLimits limits, LongSupplier peakTableBytes, LongSupplier machineSpareBytes)
+        implements CacheMemory {
     @Override
-    public long selectSize(long currentBytes) {
-        long tableBytes = peakTableBytes.getAsLong();
-        long spareBytes = limits.maxMemoryBytes() - tableBytes;
-        long usefulBytes = LongMath.ceilingPowerOfTwo(
-                Math.max(1 + tableBytes / TABLE_BYTES_PER_CACHE_BYTE, fileBytes.getAsLong()));
-        long sizeBytes = Math.max(limits.minBytes(), Math.min(usefulBytes, (long) (spareBytes * TAKEN_FRACTION)));
-        return currentBytes > spareBytes || sizeBytes > currentBytes * MIN_GROWTH_FACTOR ? sizeBytes : currentBytes;
+    public long getMinBytes() {
+        return limits.minBytes();
     }
 
     @Override
-    public boolean isScarce(long currentBytes) {
-        return limits.maxMemoryBytes() > 0 && currentBytes <= limits.minBytes();
+    public long getMaxBytes() {
+        return Math.max(limits.minBytes(), limits.maxMemoryBytes());
+    }
+
+    @Override
+    public long getLimitBytes() {
+        long spareBytes = Math.min(limits.maxMemoryBytes() - peakTableBytes.getAsLong(), machineSpareBytes.getAsLong());
+        return Math.max(limits.minBytes(), spareBytes);
+    }
+
+    @Override
+    public boolean isScarce() {
+        return limits.maxMemoryBytes() > 0 && getLimitBytes() <= limits.minBytes();
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Freed blocks are reused, so the resident size follows the largest use. Each {@link BlockKind} has its own slabs,
  * because pages between the indexes would keep the gaps that growing indexes leave from merging. A block stays mapped until the pool is unreachable, also after {@link #close}: an optimistic reader
  * may read a freed block and discard the result.
+ *
+ * <p>When the machine is short of memory, the cache shrinks first. Then the blocks stop growing in total: the owners evict skip records,
+ * whose freed blocks the other kinds reuse.
  */
 public final class TableMemory implements AutoCloseable {
     public enum BlockKind {
@@ -81,6 +85,14 @@ public final class TableMemory implements AutoCloseable {
     /** The sum of the regions' peaks, without the skip records, which is about their physical memory. */
     private volatile long peakBytes;
 
+    private volatile long slabBytes;
+
+    /** What the machine can spare for the cache and for further slabs. */
+    private volatile long machineSpareBytes = Long.MAX_VALUE;
+
+    /** The limit of the used bytes and the skip records together while {@link #machineSpareBytes} is negative. */
+    private volatile long shortageLimitBytes = Long.MAX_VALUE;
+
     private volatile @Nullable RowCache cache;
     private volatile boolean closed;
 
@@ -127,8 +139,9 @@ public final class TableMemory implements AutoCloseable {
         }
         RowCache rows = getCache()
                 .orElseGet(() -> new RowCache(
+                        layout.getRowShape(),
                         layout.getRowBytes(),
-                        new SpareMemory(cacheLimits, () -> peakBytes, disk::getUsedBytes),
+                        new SpareMemory(cacheLimits, () -> peakBytes, () -> machineSpareBytes),
                         cacheLimits.resizer()));
         checkArgument(
                 rows.getRowBytes() == layout.getRowBytes(),
@@ -152,6 +165,31 @@ public final class TableMemory implements AutoCloseable {
         return skipRecordBytes;
     }
 
+    /** Returns the part of the slabs that no block uses: the gaps, and the end of each kind's last slab. */
+    public synchronized long getUnusedBytes() {
+        return slabBytes - getUsedBytes() - skipRecordBytes;
+    }
+
+    public long getCacheBytes() {
+        return getCache().map(RowCache::getSizeBytes).orElse(0L);
+    }
+
+    /**
+     * Returns by how much the rows and skip records together exceed their limit, which is negative below it.
+     *
+     * @param maxMemoryBytes their limit unless the machine is short of memory; 0 is unlimited
+     */
+    public long computeExcessBytes(long maxMemoryBytes) {
+        return getUsedBytes()
+                + skipRecordBytes
+                - Math.min(shortageLimitBytes, maxMemoryBytes == 0 ? Long.MAX_VALUE : maxMemoryBytes);
+    }
+
+    /** Reports the memory that the process may still take from its machine or container, which is negative if it must return some. */
+    public synchronized void reportSurplus(long surplusBytes) {
+        setMachineSpareBytes(getCacheBytes() + surplusBytes);
+    }
+
     /** Returns the memory that the kernel has confirmed to be in huge pages. The small first slabs are not counted. */
     public long getHugePageBytes() {
         return hugePageBytes.get();
@@ -163,6 +201,7 @@ public final class TableMemory implements AutoCloseable {
         closed = true;
         usedBytes = 0;
         skipRecordBytes = 0;
+        slabBytes = 0;
         slabs.forEach(Slab::discardContents);
     }
 
@@ -202,12 +241,35 @@ public final class TableMemory implements AutoCloseable {
                                     + " Add memory, or set table.max_rows")
                             .formatted(usedBytes, sizeBytes, limitBytes));
         }
-        long address = region.freeExtents.takeRange(sizeBytes).orElseGet(() -> {
+        OptionalLong address = region.freeExtents.takeRange(sizeBytes);
+        if (address.isEmpty() && avoidsNewSlabs()) {
+            // Unlike the readers of an index, those of a freed skip record accept any contents.
+            address = skipRecordRegion.freeExtents.takeRange(sizeBytes);
+        }
+        if (address.isEmpty()) {
             addSlab(region, Math.max(region.nextSlabBytes, LongMath.ceilingPowerOfTwo(sizeBytes)));
-            return region.freeExtents.takeRange(sizeBytes).orElseThrow();
-        });
+            address = region.freeExtents.takeRange(sizeBytes);
+        }
         countBytes(region, sizeBytes);
-        return address;
+        return address.orElseThrow();
+    }
+
+    private boolean avoidsNewSlabs() {
+        return machineSpareBytes < 0 || (cacheLimits.maxMemoryBytes() > 0 && slabBytes > cacheLimits.maxMemoryBytes());
+    }
+
+    private synchronized void setMachineSpareBytes(long spareBytes) {
+        machineSpareBytes = spareBytes;
+        if (spareBytes >= 0) {
+            shortageLimitBytes = Long.MAX_VALUE;
+        } else if (shortageLimitBytes == Long.MAX_VALUE) {
+            shortageLimitBytes = getUsedBytes() + skipRecordBytes;
+        }
+        adjustUsedCache();
+    }
+
+    private void adjustUsedCache() {
+        getCache().filter(rows -> rows.getSizeBytes() > 0).ifPresent(RowCache::adjustSize);
     }
 
     private synchronized void countBytes(Region region, long changeBytes) {
@@ -219,14 +281,20 @@ public final class TableMemory implements AutoCloseable {
             if (region.usedBytes > region.peakBytes) {
                 peakBytes += region.usedBytes - region.peakBytes;
                 region.peakBytes = region.usedBytes;
-                getCache().filter(rows -> rows.getSizeBytes() > 0).ifPresent(RowCache::adjustSize);
+                adjustUsedCache();
             }
         }
     }
 
-    private void addSlab(Region region, long sizeBytes) {
+    private synchronized void addSlab(Region region, long sizeBytes) {
         Slab slab = Slab.allocateSlab(sizeBytes);
         slabs.add(slab);
+        slabBytes += sizeBytes;
+        if (machineSpareBytes < 0) {
+            // The freed blocks did not suffice, so more skip records must yield.
+            shortageLimitBytes -= sizeBytes;
+        }
+        setMachineSpareBytes(machineSpareBytes - sizeBytes);
         if (sizeBytes >= MAX_SLAB_BYTES) {
             // On a virtual machine, the first touch of a huge page can stall a writer for several milliseconds.
             ForkJoinPool.commonPool().execute(() -> {

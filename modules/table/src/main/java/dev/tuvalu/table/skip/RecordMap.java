@@ -26,6 +26,12 @@ record RecordMap(RecordMaps maps, int number) {
         return (int) (getBlock().capacity() * 4L / 5);
     }
 
+    /** Returns the number of records at which a removal frees a quarter of the block, or 0 for a small map. */
+    int getShrinkSize() {
+        int size = getBlock().capacity() / 2;
+        return size < MIN_DENSE_SIZE ? 0 : size;
+    }
+
     /** Returns the memory of one slot. */
     int getSlotBytes() {
         return (1 + getBlock().width()) * Long.BYTES;
@@ -131,7 +137,9 @@ record RecordMap(RecordMaps maps, int number) {
         }
         block.setKeyField(gap, 0);
         maps.addToSize(number, -1);
-        if (computeCapacity(getSize()) < block.capacity() / (getSize() < MIN_DENSE_SIZE ? 4 : 2)) {
+        if (getSize() < MIN_DENSE_SIZE
+                ? computeCapacity(getSize()) < block.capacity() / 4
+                : getSize() <= getShrinkSize()) {
             replaceBlock(computeCapacity(getSize()), block.width());
         }
     }

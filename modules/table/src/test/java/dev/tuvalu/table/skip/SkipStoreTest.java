@@ -196,9 +196,11 @@ class SkipStoreTest {
                     new SkipRetention(Long.MAX_VALUE, 0, 0, rowCapacity, maxMemoryBytes));
         }
 
-        assertThat(countDemotedUsers(200_000, 300_000)).isEqualTo(100_000);
+        assertThat(countDemotedUsers(300_000 - 131_072, 300_000)).isEqualTo(131_072);
         assertThat(countDemotedUsers(0, 150_000)).isZero();
-        assertThat(memory.getSkipRecordBytes()).isLessThan(36_000_000);
+        // The owner's history, and its demotions and those of the replica, in maps that have just grown.
+        long userSlotBytes = (1 + SkipHistory.DEFAULT_LENGTH + 2 * 3) * Long.BYTES;
+        assertThat(memory.getSkipRecordBytes()).isLessThan(131_072 * userSlotBytes * 16 / 10);
     }
 
     @Test

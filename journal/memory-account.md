@@ -1,0 +1,54 @@
+# The account of a process's memory
+
+## Problem
+
+[The kernel killed every replica](bugs/full-model-killed-every-replica.md) although each was within `table.max_memory`, and 0.9 GB of a replica's machine were unexplained.
+
+## The parts
+
+One machine ran a node of each role in a memory cgroup, with default flags: the replica in 4 GiB and the trainer in 6 GiB. The load had 32M preloaded rows, 300,000 events/s and 80,000 new IDs/s.
+The machine was overloaded by other work, so only the sizes mean something.
+
+| MiB, with 2M to 5M dormant rows | Replica | Trainer |
+|---|--:|--:|
+| Heap, which ZGC commits in full under load | 820 | 1,844 |
+| Tables | 1,880 | 2,623 |
+| Skip records | 15 | 700 |
+| Unused parts of slabs | 137 | 133; up to 275 while the tables grew |
+| Direct buffers | 49 | 61 |
+| Other memory of the process | 230 | 230 to 370 |
+| The kernel's, within the cgroup | 17 | 24 |
+
+Native memory tracking attributes 210 MiB of the trainer's other memory to the JVM: 65 to the collector, 54 to metaspace, 39 to code. So the C library's arenas hold little, and I left them alone.
+The parts outside tables and heap add up to 450 MiB on a replica. [A virtual machine's system](memory-limit.md#the-reserve-was-too-small) takes another 350 MB, which leaves about 0.1 of the 0.9 GB unexplained.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A larger reserve | Not built. It lowers `table.max_memory`, so a full cluster would discard copies or evict rows at its upgrade. No constant covers other processes. |
+| A lower soft limit of the heap while memory is short | Not built. ZGC exceeds it under overload, and returns memory only after minutes. |
+| Returning the gaps of slabs to the kernel | Not built. Blocks have kilobytes, and a huge page is freed only as a whole. |
+| **Measure what is available, and let the elastic parts yield** | Chosen. |
+
+Four times a second, a trainer or replica reads the available memory of its machine and of each cgroup above it. Its *surplus* is the least of those, less 3%, the part of the heap that is not committed yet, and 256 MiB.
+Each new slab lowers the surplus at once.
+
+1. **The cache** takes at most the surplus. Its stripes double when they are three quarters full, and are halved one at a time. They keep their entries; the earlier cache was emptied by each resize, which is why it had started large.
+2. **Skip records** yield once the surplus is negative without the cache. Rows and records then stop growing in total. The owners shrink their largest maps, and rows take the freed blocks. Pressure from another process only stops the records' growth, because an eviction returns nothing to the kernel.
+3. **Rows** never yield. The row capacity keeps them within 90% of `table.max_memory`.
+
+My first eviction shrank no map under load. It went down exactly to the size at which a map shrinks, but a step writes its new users before its removals.
+
+## Results
+
+| Least available memory, MiB | Before | After |
+|---|--:|--:|
+| Trainer, of 6,144 | Killed at the first demotion | 315 |
+| Replica, of 4,096 | 589, with a cache of 371 for 7 MB of files | 584, with a cache of 349 for 260 MB of files |
+| Ingest node, of 4,096 | | 1,742 |
+| Storage node, of 4,096 | | 3,607 |
+
+## What remains
+
+A replica cannot refuse the demotions that trainers commit. At one per ten rows they would take about 7% of its tables' size, which the row capacity's spare tenth covers.

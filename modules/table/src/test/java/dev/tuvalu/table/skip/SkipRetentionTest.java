@@ -1,0 +1,108 @@
+package dev.tuvalu.table.skip;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.SwipeKind;
+import dev.tuvalu.table.memory.TableAllocator;
+import dev.tuvalu.table.memory.TableMemory;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SkipRetentionTest {
+    private static final int MIN_USER_COUNT = 131_072;
+    private static final int STEP_USER_COUNT = 2500;
+    private static final long MIB = 1 << 20;
+    private static final long[] TAGS = {7};
+
+    @AutoClose
+    private final TableMemory memory = new TableMemory();
+
+    private final SkipEncoder encoder = new SkipEncoder(new SkipRule(12, 4));
+    private long version;
+    private long userCount;
+
+    /** The shard clock stands still, so only the swipes' times order the users. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 16, 1024, 8192})
+    void fullShardKeepsAllOfItsLatestUsersAndFewOthers(int segmentCount) {
+        var store = new SkipStore(segmentCount, /* hasHistories= */ true, memory);
+
+        while (userCount < 180_000) {
+            addUsers(store, userCount == 0 ? 125_000 : STEP_USER_COUNT, /* maxMemoryBytes= */ 1);
+
+            long firstLatestUser = Math.max(0, userCount - MIN_USER_COUNT);
+            assertThat(countUsers(store, firstLatestUser)).isEqualTo(userCount - firstLatestUser);
+            assertThat(countUsers(store, 0)).isLessThan(MIN_USER_COUNT * 5L / 4);
+        }
+    }
+
+    @Test
+    void recordsShrinkWhenTheRowsGrowAfterThem() {
+        SkipStore store = createLargeStore();
+        long maxMemoryBytes = memory.getSkipRecordBytes();
+        new TableAllocator(memory, TableMemory.BlockKind.PAGE).allocateBlock(maxMemoryBytes / 2);
+
+        for (int step = 0; step < 20; step++) {
+            addUsers(store, 0, maxMemoryBytes);
+        }
+
+        assertThat(memory.getSkipRecordBytes()).isBetween(maxMemoryBytes * 45 / 100, maxMemoryBytes * 55 / 100);
+        assertThat(countUsers(store, userCount - MIN_USER_COUNT)).isEqualTo(MIN_USER_COUNT);
+    }
+
+    @Test
+    void rowsTakeTheRecordsMemoryWhileTheMachineIsShort() {
+        SkipStore store = createLargeStore();
+        var pages = new TableAllocator(memory, TableMemory.BlockKind.PAGE);
+        long recordBytes = memory.getSkipRecordBytes();
+        long slabBytes = sumSlabBytes();
+
+        memory.reportSurplus(-1000 * MIB);
+        addUsers(store, 0, /* maxMemoryBytes= */ 0);
+        assertThat(memory.getSkipRecordBytes()).isEqualTo(recordBytes);
+        while (pages.getAllocatedBytes() < recordBytes / 2) {
+            for (int page = 0; page < 128; page++) {
+                pages.allocateBlock(8192);
+            }
+            addUsers(store, STEP_USER_COUNT, /* maxMemoryBytes= */ 0);
+        }
+
+        assertThat(sumSlabBytes()).isLessThan(slabBytes + recordBytes / 8);
+        assertThat(memory.getSkipRecordBytes()).isLessThan(recordBytes * 6 / 10);
+        assertThat(countUsers(store, userCount - MIN_USER_COUNT)).isEqualTo(MIN_USER_COUNT);
+    }
+
+    private SkipStore createLargeStore() {
+        var store = new SkipStore(64, /* hasHistories= */ true, memory);
+        while (userCount < 500_000) {
+            addUsers(store, STEP_USER_COUNT, /* maxMemoryBytes= */ 0);
+        }
+        return store;
+    }
+
+    private long sumSlabBytes() {
+        return memory.getUsedBytes() + memory.getSkipRecordBytes() + memory.getUnusedBytes();
+    }
+
+    /** Commits a step in which each of {@code count} new users skips once, at the time of her number. */
+    private void addUsers(SkipStore store, int count, long maxMemoryBytes) {
+        var swipes = new SwipeList();
+        for (int index = 0; index < count; index++, userCount++) {
+            swipes.addSwipe(KeyBatch.hashKey(0, userCount), userCount, SwipeKind.SKIP, TAGS, TAGS.length);
+        }
+        var retention = new SkipRetention(Long.MAX_VALUE, 0, 0, Long.MAX_VALUE, maxMemoryBytes);
+        store.applyChanges(++version, 0, encoder.encodeSwipes(store, swipes, userCount, retention), _ -> true);
+        store.getDemotions().publishChanges();
+    }
+
+    private long countUsers(SkipStore store, long firstUser) {
+        return LongStream.range(firstUser, userCount)
+                .map(user -> KeyBatch.hashKey(0, user))
+                .filter(key -> store.selectHistories(key).containsKey(key))
+                .count();
+    }
+}
