@@ -13,6 +13,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [A clean stop needs a witness](clean-stops.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Probes, planned stops and the verdict of a layout](planned-stops.md)
+- [Counting complete copies](complete-copies.md)
 - [Torn writes, copied disks and real losses](recovery.md)
 - [Full disks](full-disk.md)
 - [Slow appends on a shared disk, and the cost of ingest](append-tails.md)

@@ -5,4 +5,5 @@
 - **Fix:** It is not ready after five polls in which a counter has advanced while its own server was outside the quorum. No counter advances during an election or without a quorum, so those do not count.
 - **Cost:** None known. A restart within the first 5 s is still unprotected.
 - **Test:** `DiskStallsTest.reportsTheOwnDiskFromTheFifthPollOutsideTheQuorumUntilItRejoins`.
-- **Open:** The fixer's rerun degraded the verdict after 7 s. A tester, a model, then dropped all four ports between a follower and the leader, and saw no `node_not_ready` in two runs of 17 s and 25 s. The poll's own reads may block there. That cause is unconfirmed, so no test shows it.
+- **Second cause:** A tester, a model, saw the verdict stay healthy for 25 s. That repeats when the coordinator reaches no ZooKeeper port of either peer: the poll's own reads fail, so no poll counts, and `check-stop` permitted the stop of a second coordinator.
+  A coordinator is now also not ready after 10 s without a completed poll (`DiskStallsTest.reportsTheOwnDiskAfterTenSecondsWithoutACompletedPoll`), and `check-stop` [asks each one](check-stop-permitted-a-last-copy.md).
