@@ -13,4 +13,8 @@ record CapacityLimits(long rowCount, long memoryRowCount, String reason) {
     boolean usesDisks() {
         return memoryRowCount > 0;
     }
+
+    CapacityLimits appendReason(String text) {
+        return new CapacityLimits(rowCount, memoryRowCount, reason + "; " + text);
+    }
 }

@@ -1,11 +1,13 @@
 package dev.tuvalu.controller.capacity;
 
+import com.google.common.collect.Maps;
 import dev.tuvalu.controller.membership.LiveNode;
 import dev.tuvalu.controller.placement.Plan;
 import dev.tuvalu.controller.proto.NodeMemory;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,8 +15,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * The trainers and replicas whose limits determine the row capacity. A node enters with its first heartbeat, and leaves only by an
- * operator's command: a finished drain or a removal. So no failure or restart changes the members.
+ * The trainers and replicas whose limits determine the row capacity. A node enters with its first heartbeat, unless it is too small for the
+ * stored model. It leaves only by an operator's action: a finished drain, a removal or a lower limit. So no failure changes the members.
  *
  * @param stored the members, and the drained nodes that {@code tuvalu remove} still accepts, in order of name
  * @param stayingNames the live nodes that are not draining
@@ -62,6 +64,28 @@ record CapacityMembers(List<NodeMemory> stored, Set<String> stayingNames) {
                 stayingNames);
     }
 
+    CapacityMembers removeNodes(List<String> names) {
+        return new CapacityMembers(
+                stored.stream().filter(node -> !names.contains(node.getName())).toList(), stayingNames);
+    }
+
+    /** Lists the members that {@code previous} did not count, or counted with more memory or disk space. The largest comes first. */
+    List<NodeMemory> listNewOrSmallerNodes(Plan previous) {
+        Map<String, NodeMemory> previousNodes = Maps.uniqueIndex(previous.nodeMemories(), NodeMemory::getName);
+        return listAll().stream()
+                .filter(node -> {
+                    NodeMemory before = previousNodes.get(node.getName());
+                    return before == null
+                            || before.getHasLeft()
+                            || getMemoryBytes(node) < getMemoryBytes(before)
+                            || node.getMaxDiskBytes() < before.getMaxDiskBytes();
+                })
+                .sorted(Comparator.comparingLong(NodeMemory::getMaxDiskBytes)
+                        .thenComparingLong(CapacityMembers::getMemoryBytes)
+                        .reversed())
+                .toList();
+    }
+
     /** Lists the members, whether or not they are alive. */
     List<NodeMemory> listAll() {
         return stored.stream().filter(node -> !node.getHasLeft()).toList();
@@ -95,6 +119,10 @@ record CapacityMembers(List<NodeMemory> stored, Set<String> stayingNames) {
         return node.getDrainedUnixMillis() > 0
                 ? node
                 : node.toBuilder().setDrainedUnixMillis(unixMillis).build();
+    }
+
+    private static long getMemoryBytes(NodeMemory node) {
+        return node.getMaxTableBytes() == 0 ? Long.MAX_VALUE : node.getMaxTableBytes();
     }
 
     /** A stopping node hands its work over too, but is expected back. */

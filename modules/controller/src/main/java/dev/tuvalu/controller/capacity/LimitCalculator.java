@@ -39,7 +39,7 @@ record LimitCalculator(
                 .orElse(CapacityLimits.UNLIMITED);
     }
 
-    /** Returns the limits of the nodes with a disk, which alone hold shards with dormant rows, or those of the memory if that holds more. */
+    /** Returns the limits of the nodes with a disk, which alone hold shards with dormant rows, or those of the memory if that holds more and has every row. */
     CapacityLimits computeDiskLimits(List<NodeMemory> nodes) {
         CapacityLimits memory = computeMemoryLimits(nodes);
         Optional<Capacity> resident = createMemoryCalculator().computeCapacity(listRowMemories(nodes));
@@ -49,10 +49,11 @@ record LimitCalculator(
         }
         // A shard that demotes rows leaves up to a quarter of its memory free.
         long rowCount = resident.get().shardRowCount() / 4 * 3 + dormant.get().shardRowCount();
-        return rowCount > memory.rowCount()
+        // Without a memory capacity, which 0 also means, a promoted row would never leave the memory again.
+        return rowCount > memory.rowCount() || model.mayHaveDormantRows()
                 ? new CapacityLimits(
                         rowCount,
-                        resident.get().shardRowCount(),
+                        Math.max(1, resident.get().shardRowCount()),
                         resident.get().reason() + "; " + dormant.get().reason())
                 : memory;
     }

@@ -63,6 +63,7 @@ public final class ShardPlanner {
         }
         planner.shards.forEach(planner::ensureOwner);
         planner.shards.forEach(planner::replaceFullOwner);
+        planner.shards.forEach(planner::replaceOutgrownOwner);
         planner.shards.forEach(planner::replaceBlockedOwner);
         planner.shards.forEach(planner::continueMove);
         planner.shards.forEach(planner::ensureStandby);
@@ -167,6 +168,17 @@ public final class ShardPlanner {
                     assignOwner(holders, target);
                     removeStandby(holders, owner);
                 });
+    }
+
+    /** A trainer that is too small to count toward the row capacity hands a shard to its standby before the growth exhausts its memory. */
+    private void replaceOutgrownOwner(ShardHolders holders) {
+        LiveNode owner = holders.getOwner();
+        if (holders.weight > 0 && !memory.canHold(owner, ownedCounts.count(owner.getName()))) {
+            holders.listStaying().stream()
+                    .filter(trainer -> trainer.hasCurrentCopy(holders.shard) && canOwnAnother(trainer))
+                    .findFirst()
+                    .ifPresent(standby -> promoteStandby(holders, standby));
+        }
     }
 
     /**

@@ -79,6 +79,16 @@ class DiskCapacityTest {
     }
 
     @Test
+    void dormantRowsKeepAMemoryCapacityOnDisksThatHoldLessThanTheMemory() {
+        planPlacement();
+        fixture.hasDormantRows = true;
+
+        fixture.nodes.values().forEach(node -> node.maxDiskBytes = MEMORY_BYTES / 16);
+
+        assertThat(planPlacement().getShardMemoryCapacity()).isPositive();
+    }
+
+    @Test
     void fullModelStaysInMemoryUntilTheLastNodeHasADisk() {
         fixture.shardBytes = FULL_SHARD_BYTES;
         fixture.shardRowCount = FULL_SHARD_BYTES / 72;

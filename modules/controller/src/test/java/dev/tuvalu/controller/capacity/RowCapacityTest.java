@@ -68,7 +68,7 @@ class RowCapacityTest {
     }
 
     @Test
-    void risesWithANewTrainerAndFallsWhenItsDrainHasFinished() {
+    void risesWithANewTrainerAndFallsOnceItsDrainHasOutlastedTheGrace() {
         addNodes("trainer", 3, NODE_BYTES);
         long smallCapacity = computeCapacity();
         addNodes("trainer", 4, NODE_BYTES);
@@ -77,7 +77,9 @@ class RowCapacityTest {
 
         fixture.addNode("trainer-3").member.setDraining(true);
         assertThat(fixture.planOnce().getShardRowCapacity()).isEqualTo(largeCapacity);
+        assertThat(computeCapacity()).isEqualTo(largeCapacity);
 
+        fixture.unixMillis += RowCapacityPlanner.RESTART_GRACE.toMillis();
         assertThat(computeCapacity()).isEqualTo(smallCapacity);
         fixture.nodes.remove("trainer-3");
         assertThat(computeCapacity()).isEqualTo(smallCapacity);
@@ -156,12 +158,14 @@ class RowCapacityTest {
         fixture.addNode("trainer-0").member.setDraining(true);
         fixture.converge();
         fixture.nodes.remove("trainer-0");
+        fixture.unixMillis += RowCapacityPlanner.RESTART_GRACE.toMillis();
 
         assertThat(computeCapacity()).isEqualTo(capacity);
     }
 
     @Test
     void risesWhenAnOperatorRemovesTheSmallestReplica() {
+        addNodes("trainer", 2, 4 * NODE_BYTES);
         addNodes("replica", 2, NODE_BYTES);
         long largeCapacity = computeCapacity();
         fixture.addNode("replica-2").maxTableBytes = NODE_BYTES / 2;
@@ -171,6 +175,53 @@ class RowCapacityTest {
         fixture.addNode("replica-0").removedMembers = List.of("replica-2");
 
         assertThat(computeCapacity()).isEqualTo(largeCapacity);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"trainer-4", "replica-2", "replica-1"})
+    void undersizedNodeCountsOnlyOnceTheModelFitsOnIt(String name) {
+        addNodes("trainer", 4, NODE_BYTES);
+        addNodes("replica", 2, NODE_BYTES);
+        long capacity = computeCapacity();
+        fixture.shardRowCount = capacity * 8 / 10;
+
+        fixture.addNode(name).maxTableBytes = NODE_BYTES / 4;
+
+        fixture.converge(
+                () -> assertThat(fixture.getPlacement().getShardRowCapacity()).isEqualTo(capacity));
+        assertThat(fixture.getPlacement().getRowCapacityReason()).endsWith("the model is too large for " + name);
+        fixture.shardRowCount = 0;
+        assertThat(computeCapacity()).isLessThan(capacity / 2);
+    }
+
+    @Test
+    void undersizedTrainerHandsOverTheShardsThatOutgrowIt() {
+        addNodes("trainer", 4, NODE_BYTES);
+        fixture.shardRowCount = computeCapacity() * 8 / 10;
+        fixture.shardBytes = NODE_BYTES / 16;
+        fixture.addNode("trainer-3").maxTableBytes = NODE_BYTES / 4;
+
+        fixture.converge();
+
+        assertThat(fixture.getPlacement().getShardsList().subList(0, SHARD_COUNT))
+                .filteredOn(shard -> shard.getOwner().equals("trainer-3"))
+                .hasSizeLessThan(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"trainer", "replica"})
+    void firstNodeOfASecondMachineKeepsTheCapacityOfAModelThatNeedsIt(String role) {
+        fixture.setServingCopies(2);
+        addNodes(role, 6, NODE_BYTES);
+        fixture.nodes.values().forEach(node -> node.member.setMachine("first"));
+        long capacity = computeCapacity();
+        fixture.shardRowCount = capacity * 9 / 10;
+
+        fixture.addNode(role + "-6").maxTableBytes = NODE_BYTES;
+
+        fixture.converge(
+                () -> assertThat(fixture.getPlacement().getShardRowCapacity()).isEqualTo(capacity));
+        assertThat(fixture.getPlacement().getRowCapacityReason()).contains("too large for the loss of a machine");
     }
 
     @Test
