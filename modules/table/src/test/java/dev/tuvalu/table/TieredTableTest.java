@@ -24,6 +24,7 @@ import dev.tuvalu.table.dormant.DormantImages;
 import dev.tuvalu.table.dormant.DormantRead;
 import dev.tuvalu.table.dormant.DormantSegment;
 import dev.tuvalu.table.dormant.DormantTier;
+import dev.tuvalu.table.dormant.FileLayout;
 import dev.tuvalu.table.eviction.DormantInput;
 import dev.tuvalu.table.eviction.DormantLoader;
 import dev.tuvalu.table.eviction.MemoryShare;
@@ -254,8 +255,7 @@ class TieredTableTest {
 
     @Test
     void countsNoMemoryForTheSummariesOfReplacedFiles() {
-        Lists.partition(ALL_KEYS, 100).forEach(this::trainKeys);
-        awaitFiles();
+        Lists.partition(ALL_KEYS, 100).forEach(this::trainKeysIntoFiles);
         assertThat(ownerFiles.getContents().keySet()).hasSizeGreaterThan(40);
         long usedBytes = ownerMemory.getUsedBytes();
 
@@ -280,7 +280,7 @@ class TieredTableTest {
 
     @Test
     void deletesOldFilesThatReturnWhileTheNodeRuns() {
-        Lists.partition(ALL_KEYS, 1000).forEach(this::trainKeys);
+        Lists.partition(ALL_KEYS, 1000).forEach(this::trainKeysIntoFiles);
         simulator.runFor(Duration.ofSeconds(1));
         var oldFiles = new HashMap<>(ownerFiles.getContents());
         simulator.runFor(Duration.ofSeconds(5));
@@ -363,6 +363,30 @@ class TieredTableTest {
                                 .getPresence(),
                         ID_COUNT - 1300))
                 .containsOnly(true);
+    }
+
+    /** The larger capacity has recent levels, whose small files must not take the space that a merge needs. */
+    @ParameterizedTest
+    @ValueSource(ints = {8_000, 80_000})
+    void diskWithSpaceForOneRewriteFinishesItsFilesSoonAfterAStreamOfNewRows(int capacity) throws IOException {
+        rowCapacity = capacity;
+        encoder.setRowCapacity(rowCapacity);
+        long fileBytes = FileLayout.estimateShardBytes(owner.getDormantTier().getShape(), 4, capacity) / 4;
+        ShardTable standby = createTable(createMemory(new SimulatedRowFiles(), fileBytes * 53 / 10), true);
+        int stepRowCount = capacity / 100;
+
+        for (long firstId = 0; firstId < 3L * capacity; firstId += stepRowCount) {
+            reference.clockMillis += 100;
+            applyStep(trainKeys(TestShard.createKeys(1, firstId, firstId + stepRowCount)), standby);
+            simulator.runFor(Duration.ofMillis(100));
+        }
+        simulator.runFor(Duration.ofSeconds(30));
+
+        assertThat(standby.getDormantTier().getError()).isEmpty();
+        assertThat(standby.getDormantTier().getDisk().hasPendingFile()).isFalse();
+        assertThat(digestDormantRows(standby)).isEqualTo(digestDormantRows(owner));
+        assertThat(standby.getDormantTier().getDisk().getUsedBytes())
+                .isEqualTo(owner.getDormantTier().getDisk().getUsedBytes());
     }
 
     @Test
@@ -556,9 +580,13 @@ class TieredTableTest {
     }
 
     private TableMemory createMemory(SimulatedRowFiles files) throws IOException {
+        return createMemory(files, Long.MAX_VALUE);
+    }
+
+    private TableMemory createMemory(SimulatedRowFiles files, long maxDiskBytes) throws IOException {
         var threads = new Threads(loop, loop, task -> loop.schedule(Duration.ofMillis(40), task), loop);
         return new TableMemory(
-                new DormantDisk(files, threads, new Limits(Long.MAX_VALUE, Long.MAX_VALUE)),
+                new DormantDisk(files, threads, new Limits(maxDiskBytes, Long.MAX_VALUE)),
                 CacheLimits.createFixed(40_000));
     }
 
@@ -579,6 +607,12 @@ class TieredTableTest {
         EncodedStep step = encoder.encodeStep(owner, updates, input, reference.clockMillis, loop.getRandom());
         applyStep(step, owner, replica);
         return step;
+    }
+
+    /** Gives each generation a file, which one that is replaced while pending does not get. */
+    private void trainKeysIntoFiles(List<Key> keys) {
+        trainKeys(keys);
+        awaitFiles();
     }
 
     private void commitOperation(RowOperation operation) {

@@ -104,7 +104,7 @@ public final class DormantImages {
                     slot,
                     image.getGeneration(),
                     image.getGenerationRowCount(),
-                    /* isLoading= */ true,
+                    /* replacement= */ null,
                     () -> decodeRows(image));
             Optional.ofNullable(stagedFiles.put(slot, file)).ifPresent(files::deleteFile);
             return true;

@@ -276,7 +276,7 @@ public final class DormantTier {
                 generationRowCount == 0 ? Generation.EMPTY_ID : KeyBatch.hashKey(slot, seed) | 1,
                 generationRowCount,
                 pending);
-        files.writeGeneration(slot, generation, pending);
+        files.writeGeneration(slot % segments.length(), new RewriteQueue.Rewrite(slot, generation, pending));
         return new Level(generation, RemovalLog.EMPTY);
     }
 

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +64,9 @@ final class FileCatalog {
         }
     }
 
+    /** A rewrite by {@code queue}, after which files of {@code freedBytes} are deleted. */
+    record Replacement(RewriteQueue queue, long freedBytes) {}
+
     private record SpareFile(String name, long sinceNanos) {}
 
     private final RowFiles files;
@@ -75,6 +79,9 @@ final class FileCatalog {
 
     /** The new files whose predecessors are not yet among {@link #replacedNames}. */
     private final Set<String> rewritingNames = new HashSet<>();
+
+    /** Those whose next rewrite frees more space than it takes, but does not fit yet. */
+    private final Set<RewriteQueue> waitingQueues = new HashSet<>();
 
     private long usedBytes;
     private long nextSequence;
@@ -99,11 +106,25 @@ final class FileCatalog {
         return usedBytes;
     }
 
-    /** Claims a new name, or fails at {@code table.max_disk}. A copy that is loading leaves some space to the complete ones. */
-    synchronized String claimNewFile(int shard, int slot, long generation, long sizeBytes, boolean isLoading)
+    /**
+     * Claims a new name, or fails at {@code table.max_disk}. A copy that is loading leaves some space to the complete ones. A rewrite that
+     * adds to the files waits for those that shrink them, because it could take the space that they need.
+     */
+    synchronized String claimNewFile(
+            int shard, int slot, long generation, long sizeBytes, @Nullable Replacement replacement)
             throws IOException {
+        if (replacement != null) {
+            stopWaiting(replacement.queue());
+            if (sizeBytes > replacement.freedBytes() && !waitingQueues.isEmpty()) {
+                throw new PendingDeletionException("Other rewrites wait for space within table.max_disk");
+            }
+        }
+        boolean isLoading = replacement == null;
         long excessBytes = usedBytes + sizeBytes - (isLoading ? limitBytes / 100 * LOADING_PERCENT : limitBytes);
         if (excessBytes > 0) {
+            if (replacement != null && sizeBytes < replacement.freedBytes()) {
+                waitingQueues.add(replacement.queue());
+            }
             String message = "The files have %d bytes and need %d more, but table.max_disk is %d"
                     .formatted(usedBytes, sizeBytes, limitBytes);
             throw !isLoading && (excessBytes <= sumReplacedBytes() || !rewritingNames.isEmpty())
@@ -118,6 +139,10 @@ final class FileCatalog {
             rewritingNames.add(name);
         }
         return name;
+    }
+
+    synchronized void stopWaiting(RewriteQueue queue) {
+        waitingQueues.remove(queue);
     }
 
     /** Claims a spare file of a generation. A file of another size was torn. */

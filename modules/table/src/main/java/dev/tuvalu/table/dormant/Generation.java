@@ -32,10 +32,16 @@ final class Generation {
     final long id;
     final int rowCount;
 
-    /** Fails if the table is closed first. */
+    /** Fails if the table is closed first. For a generation that gets no file, it completes without one when its successor is written. */
     final CompletableFuture<Written> written = new CompletableFuture<>();
 
     volatile Source source;
+
+    /** A later generation has this one as a source. */
+    volatile boolean isReplaced;
+
+    /** The generation gets a file even if it is replaced. Set only before that, by the table's writer thread. */
+    volatile boolean isDigestRequested;
 
     Generation(long id, int rowCount, Source source) {
         this.id = id;

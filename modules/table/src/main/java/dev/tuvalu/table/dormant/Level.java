@@ -47,6 +47,7 @@ record Level(Generation generation, RemovalLog removals) {
 
     /** Completes once the generation is written, because the digest is that of the bytes in its file. */
     CompletableFuture<DormantDigest> computeDigest() {
+        generation.isDigestRequested = true;
         return generation.written.thenApply(written -> {
             DormantDigest stored = written.file() == null
                     ? new DormantDigest(0, 0)

@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.storage.RowFiles;
+import dev.tuvalu.table.dormant.RewriteQueue.Ancestry;
+import dev.tuvalu.table.dormant.RewriteQueue.Rewrite;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -35,6 +37,7 @@ final class ShardFiles {
     private final FileCatalog catalog;
     private final FilterMemory memory;
     private final Map<String, DormantFile> openFiles = new LinkedHashMap<>();
+    private final Map<Integer, RewriteQueue> queuesBySegment = new ConcurrentHashMap<>();
     private final Set<String> damagedNames = ConcurrentHashMap.newKeySet();
     private final AtomicLong pendingBytes = new AtomicLong();
     private volatile boolean isClosed;
@@ -62,17 +65,22 @@ final class ShardFiles {
         return result;
     }
 
-    /** Writes a pending generation after its sources, and repeats that until it succeeds. */
-    void writeGeneration(int slot, Generation generation, Generation.Pending pending) {
-        addPendingBytes(measureBytes(pending));
-        var _ = CompletableFuture.allOf(pending.sources().stream()
-                        .map(source -> source.generation().written)
-                        .toArray(CompletableFuture<?>[]::new))
-                .whenComplete((_, _) -> submitWrite(slot, generation, pending));
+    /** Writes a pending generation or a successor, after the segment's earlier ones, and repeats that until it succeeds. */
+    void writeGeneration(int segment, Rewrite rewrite) {
+        addPendingBytes(measureBytes(rewrite.pending()));
+        RewriteQueue queue = queuesBySegment.computeIfAbsent(segment, _ -> new RewriteQueue());
+        if (queue.addRewrite(rewrite)) {
+            submitWrite(queue);
+        }
     }
 
-    /** Opens a spare file of a generation, or else writes the rows that {@code rowSource} supplies. Blocks. */
-    DormantFile obtainFile(int slot, long generation, int rowCount, boolean isLoading, DiskTask<StoredRows> rowSource)
+    /** Opens a spare file of a generation, or else writes the rows that {@code rowSource} supplies. A copy that loads has no {@code replacement}. Blocks. */
+    DormantFile obtainFile(
+            int slot,
+            long generation,
+            int rowCount,
+            FileCatalog.@Nullable Replacement replacement,
+            DiskTask<StoredRows> rowSource)
             throws IOException {
         var layout = new FileLayout(shape, rowCount);
         Optional<String> spareName = catalog.claimSpareFile(shard, slot, generation, layout.getFileBytes());
@@ -95,7 +103,7 @@ final class ShardFiles {
                 rows.getCount(),
                 rowCount);
         byte[] summary = FileSummary.encodeSummary(layout, rows);
-        return addFile(writeFile(slot, generation, layout, summary, rows, isLoading), summary);
+        return addFile(writeFile(slot, generation, layout, summary, rows, replacement), summary);
     }
 
     /** Deletes the file of a generation that the table has replaced, once it is written and no read needs it. */
@@ -147,46 +155,65 @@ final class ShardFiles {
         return error.isEmpty() ? disk.getStallError() : error;
     }
 
-    private void submitWrite(int slot, Generation generation, Generation.Pending pending) {
-        disk.getThreads().transfers().execute(() -> {
-            if (isClosed || isDamaged()) {
-                addPendingBytes(-measureBytes(pending));
-                generation.written.completeExceptionally(createFailure("the copy is damaged or discarded"));
-                return;
-            }
-            try {
-                completeWrite(slot, generation, pending);
-            } catch (IOException _) {
-                disk.getThreads().timers().schedule(WRITE_RETRY_DELAY, () -> submitWrite(slot, generation, pending));
-            }
-        });
+    private void submitWrite(RewriteQueue queue) {
+        disk.getThreads()
+                .transfers()
+                .execute(() -> queue.findNextRewrite().ifPresent(rewrite -> {
+                    try {
+                        completeWrite(queue, rewrite);
+                        submitWrite(queue);
+                    } catch (IOException _) {
+                        disk.getThreads().timers().schedule(WRITE_RETRY_DELAY, () -> submitWrite(queue));
+                    }
+                }));
     }
 
-    private void completeWrite(int slot, Generation generation, Generation.Pending pending) throws IOException {
+    private void completeWrite(RewriteQueue queue, Rewrite rewrite) throws IOException {
+        Generation generation = rewrite.generation();
+        Ancestry ancestry = Ancestry.collectAncestry(generation);
+        if (isClosed || isDamaged()) {
+            releaseRewrites(queue, ancestry)
+                    .forEach(abandoned ->
+                            abandoned.written.completeExceptionally(createFailure("the copy is damaged or discarded")));
+            return;
+        }
         DormantFile file = generation.rowCount == 0
                 ? null
                 : obtainFile(
-                        slot,
+                        rewrite.slot(),
                         generation.id,
                         generation.rowCount,
-                        /* isLoading= */ false,
+                        new FileCatalog.Replacement(queue, ancestry.sumFileBytes(shape)),
                         () -> new Level(generation, RemovalLog.EMPTY).readGeneration(shape));
         var written = new Generation.Written(file);
         generation.source = written;
-        addPendingBytes(-measureBytes(pending));
-        generation.written.complete(written);
-        pending.sources().forEach(source -> retireGeneration(source.generation()));
+        for (Generation released : releaseRewrites(queue, ancestry)) {
+            released.written.complete(released.equals(generation) ? written : new Generation.Written(null));
+        }
+        ancestry.written().forEach(this::retireGeneration);
         if (file != null) {
             catalog.finishRewrite(file.getName());
         }
     }
 
+    private List<Generation> releaseRewrites(RewriteQueue queue, Ancestry ancestry) {
+        catalog.stopWaiting(queue);
+        List<Rewrite> released = queue.removeRewrites(ancestry.pending());
+        released.forEach(rewrite -> addPendingBytes(-measureBytes(rewrite.pending())));
+        return released.stream().map(Rewrite::generation).toList();
+    }
+
     private PageCodec writeFile(
-            int slot, long generation, FileLayout layout, byte[] summary, StoredRows rows, boolean isLoading)
+            int slot,
+            long generation,
+            FileLayout layout,
+            byte[] summary,
+            StoredRows rows,
+            FileCatalog.@Nullable Replacement replacement)
             throws IOException {
         String name = null;
         try {
-            name = catalog.claimNewFile(shard, slot, generation, layout.getFileBytes(), isLoading);
+            name = catalog.claimNewFile(shard, slot, generation, layout.getFileBytes(), replacement);
             var pages = new PageCodec(catalog.getFiles(), name, generation, layout);
             pages.writeFile(summary, rows);
             disk.addWrittenBytes(layout.getFileBytes());
