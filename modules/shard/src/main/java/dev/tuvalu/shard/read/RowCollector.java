@@ -2,6 +2,7 @@ package dev.tuvalu.shard.read;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Comparators;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.cluster.Cluster;
@@ -50,6 +51,8 @@ final class RowCollector {
 
     /** Added to the hedge delay of the local disk for each key, so that a large read is not taken for a slow one. */
     private static final Duration DISK_DELAY_PER_KEY = Duration.ofNanos(200_000);
+
+    private static final Duration MAX_PEER_DISK_DELAY = Duration.ofMillis(30);
 
     private record PeerLoop(EventLoop loop, PeerRowReader reader, AtomicInteger readCount) {}
 
@@ -264,7 +267,7 @@ final class RowCollector {
         int dormantKeyCount = read.getDormantKeys().cardinality();
         // A large fetch would outlast the timeout of the calls that it shares with other reads.
         boolean isLarge = dormantKeyCount > ReadBatcher.MAX_BATCHED_KEYS;
-        Duration diskDelay = TIMEOUT_PER_KEY.multipliedBy(isLarge ? dormantKeyCount : 0);
+        Duration diskDelay = isLarge ? TIMEOUT_PER_KEY.multipliedBy(dormantKeyCount) : estimatePeerDiskDelay(read);
         Consumer<Boolean> readWholeShards = isRefused -> peers.loop().execute(() -> {
             if (isRefused || read.isComplete()) {
                 finishRead.accept(ErrorCode.OVERLOADED);
@@ -281,6 +284,16 @@ final class RowCollector {
         } else {
             readWholeShards.accept(false);
         }
+    }
+
+    /** A peer whose disk is as slow as this node's is not late, and a hedge would repeat its page reads. A token's wait hides that time. */
+    private Duration estimatePeerDiskDelay(RowRead read) {
+        return read.getOptions().maxWait().isPositive()
+                ? Duration.ZERO
+                : Comparators.min(
+                        Duration.ofNanos(context.getNanos() - read.getStartNanos())
+                                .multipliedBy(2),
+                        MAX_PEER_DISK_DELAY);
     }
 
     private TuvaluException createFailure(RowRead read, ErrorCode cause) {
