@@ -51,6 +51,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Rows on the wire](step-encoding.md)
 - [Atomic reads without blocking](atomic-reads.md)
 - [Capacity is declared and shard-wide](declared-capacity.md)
+- [Changes of the members keep the stored rows](membership-and-capacity.md)
 - [What happens when the model does not fit](memory-limit.md)
 - [Spare capacity, and two detectors fewer](spare-capacity.md)
 - [Dormant rows on local disks](dormant-rows.md)
@@ -117,6 +118,8 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Performance on a cluster](performance-cluster.md)
 - [Release 0.1.0 on a cluster](cluster-runs-0.1.0.md)
 - [The peak run of release 0.2.0](peak-0.2.0.md)
+- [Where the time goes at full size](where-the-time-goes.md)
+- [Where the time went in the unreleased work](where-the-time-went-unreleased.md)
 
 ## Tests
 
@@ -125,6 +128,11 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Fault runs](fault-runs.md)
 - [The load generator and its audit](load-generator.md)
 - [Concurrent test groups](test-groups.md)
+- [Races in the process tests](test-races.md)
+
+## Releases
+
+- [Features that are kept for a later release](unreleased-features.md)
 
 ## Bug reports
 
