@@ -52,3 +52,8 @@ My first eviction shrank no map under load. It went down exactly to the size at 
 ## What remains
 
 A replica cannot refuse the demotions that trainers commit. At one per ten rows they would take about 7% of its tables' size, which the row capacity's spare tenth covers.
+
+## On many machines
+
+One machine cannot answer whether replicas of 16 GiB, whose kernel and network tunnel also take memory, keep 3% free for ten minutes after their first demotion, and whether one of them comes back after a kill.
+The smallest cluster that showed the bug has 94 cores.
