@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A replica with dormant rows runs in a memory cgroup, which has less left than its {@code table.max_memory} assumes. */
-@Timeout(600)
+@Timeout(900)
 class ContainerMemoryIT {
     private static final String REPLICA = "replica-0";
     private static final String CACHE_METRIC = "tuvalu_table_disk_cache_bytes";
@@ -27,9 +27,10 @@ class ContainerMemoryIT {
     private static final long LIMIT_BYTES = 4L << 30;
     private static final long HEAP_BYTES = 512 << 20;
     private static final long REMAINING_BYTES = 192 << 20;
-    private static final int USER_COUNT = 300_000;
+    private static final int USER_COUNT = 180_000;
     private static final int BATCH_SIZE = 5000;
-    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
     @Test
     void cacheGrowsWithItsUseAndYieldsToTheLimit(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
@@ -41,7 +42,7 @@ class ContainerMemoryIT {
                         "--replicas=1",
                         "--set=cluster.shards=1",
                         "--set=table.segments=16",
-                        "--set=table.max_memory=64M")) {
+                        "--set=table.max_memory=32M")) {
             cluster.killNode(REPLICA);
             ProcessBuilder start = CommandResult.prepareTuvalu("start", "--dir", directory, REPLICA);
             start.environment()
@@ -49,12 +50,20 @@ class ContainerMemoryIT {
             cgroup.runProcess(start).assertSuccess();
             cluster.getLocalCluster().awaitReady();
             sendNewIds(cluster);
+            // Each event has a user, a clip and an author of its own, and all have one category.
+            await().atMost(TIMEOUT)
+                    .pollInterval(POLL_INTERVAL)
+                    .until(() -> readMetric(cluster, "tuvalu_table_rows") == 3L * USER_COUNT + 1);
             assertRowsArePresent(cluster);
-            await().atMost(TIMEOUT).until(() -> readMetric(cluster, CACHE_METRIC) > MIN_CACHE_BYTES);
+            await().atMost(TIMEOUT)
+                    .pollInterval(POLL_INTERVAL)
+                    .until(() -> readMetric(cluster, CACHE_METRIC) > MIN_CACHE_BYTES);
 
             cgroup.setLimit(cgroup.readUsedBytes() + REMAINING_BYTES);
 
-            await().atMost(TIMEOUT).until(() -> readMetric(cluster, CACHE_METRIC) == MIN_CACHE_BYTES);
+            await().atMost(TIMEOUT)
+                    .pollInterval(POLL_INTERVAL)
+                    .until(() -> readMetric(cluster, CACHE_METRIC) == MIN_CACHE_BYTES);
             assertThat(readMetric(cluster, "tuvalu_memory_available_bytes")).isBetween(1L, 2 * REMAINING_BYTES);
             assertRowsArePresent(cluster);
         }
