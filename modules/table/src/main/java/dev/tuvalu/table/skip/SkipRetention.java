@@ -1,5 +1,6 @@
 package dev.tuvalu.table.skip;
 
+import dev.tuvalu.core.data.KeyBatch;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -41,6 +42,7 @@ public record SkipRetention(
 
     private static final long MAX_EXCESS_BYTES = 32 << 20;
 
+    private static final int TIE_BITS = 6;
     private static final long NO_CUTOFF = Long.MIN_VALUE;
 
     /** The sums over a shard's segments of histories. */
@@ -69,7 +71,7 @@ public record SkipRetention(
                 .forEach(segments::clear);
         BitSet shrinkingSegments = selectShrinkingSegments(store, excessBytes);
         segments.or(shrinkingSegments);
-        long cutoffRecency = growingSegments.isEmpty() ? NO_CUTOFF : selectShardCutoff(store, isMemoryFull);
+        long cutoffRecency = selectShardCutoff(store, isMemoryFull);
         if (cutoffRecency != NO_CUTOFF) {
             segments.set(0, store.getSegmentCount());
         }
@@ -181,9 +183,15 @@ public record SkipRetention(
         return SkipHistory.decodeClockMillis(segment.getFirstWord(slot));
     }
 
-    /** Orders the histories by their clocks, and those of one second by the times of their latest swipes. */
+    /**
+     * Orders the histories by their clocks, and those of one second by the times of their latest swipes. Some bits of the key divide the
+     * users of one batch or one restore, so that a cutoff always evicts some.
+     */
     private static long getRecency(RecordMap segment, int slot) {
         long clockSeconds = Math.floorDiv(getClockMillis(segment, slot), 1000);
-        return clockSeconds << Integer.SIZE | Integer.toUnsignedLong((int) segment.getFirstWord(slot));
+        long tieBreaker = KeyBatch.hashForIndex(segment.getKey(slot)) >>> (Long.SIZE - TIE_BITS);
+        return clockSeconds << Integer.SIZE
+                | Integer.toUnsignedLong((int) segment.getFirstWord(slot) << TIE_BITS)
+                | tieBreaker;
     }
 }

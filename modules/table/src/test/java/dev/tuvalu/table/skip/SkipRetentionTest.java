@@ -24,6 +24,7 @@ class SkipRetentionTest {
     private final SkipEncoder encoder = new SkipEncoder(new SkipRule(12, 4));
     private long version;
     private long userCount;
+    private boolean isTimeFrozen;
 
     /** The shard clock stands still, so only the swipes' times order the users. */
     @ParameterizedTest
@@ -38,6 +39,19 @@ class SkipRetentionTest {
             assertThat(countUsers(store, firstLatestUser)).isEqualTo(userCount - firstLatestUser);
             assertThat(countUsers(store, 0)).isLessThan(MIN_USER_COUNT * 5L / 4);
         }
+    }
+
+    @Test
+    void fullShardEvictsTheExcessOfOneLargeStepWithoutFurtherUsers() {
+        var store = new SkipStore(1024, /* hasHistories= */ true, memory);
+        isTimeFrozen = true;
+        addUsers(store, 180_000, /* maxMemoryBytes= */ 1);
+
+        for (int step = 0; step < 2; step++) {
+            addUsers(store, 0, /* maxMemoryBytes= */ 1);
+        }
+
+        assertThat(countUsers(store, 0)).isBetween((long) MIN_USER_COUNT, MIN_USER_COUNT * 9L / 8);
     }
 
     @Test
@@ -88,11 +102,12 @@ class SkipRetentionTest {
         return memory.getUsedBytes() + memory.getSkipRecordBytes() + memory.getUnusedBytes();
     }
 
-    /** Commits a step in which each of {@code count} new users skips once, at the time of her number. */
+    /** Commits a step in which each of {@code count} new users skips once, at the time of her number unless that is frozen. */
     private void addUsers(SkipStore store, int count, long maxMemoryBytes) {
         var swipes = new SwipeList();
         for (int index = 0; index < count; index++, userCount++) {
-            swipes.addSwipe(KeyBatch.hashKey(0, userCount), userCount, SwipeKind.SKIP, TAGS, TAGS.length);
+            swipes.addSwipe(
+                    KeyBatch.hashKey(0, userCount), isTimeFrozen ? 0 : userCount, SwipeKind.SKIP, TAGS, TAGS.length);
         }
         var retention = new SkipRetention(Long.MAX_VALUE, 0, 0, Long.MAX_VALUE, maxMemoryBytes);
         store.applyChanges(++version, 0, encoder.encodeSwipes(store, swipes, userCount, retention), _ -> true);
