@@ -14,6 +14,7 @@ import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
+import dev.tuvalu.api.v1.ListSourcesRequest;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowsRequest;
@@ -55,6 +56,7 @@ public final class FakeNode implements AdminService, IngestService, ScoringServi
     /** Responses wait for this future, and fail when it fails. */
     public volatile CompletableFuture<Void> precondition = CompletableFuture.completedFuture(null);
 
+    public volatile SourceList sources = SourceList.getDefaultInstance();
     public volatile boolean ready = true;
     public volatile Duration maxPause = MAX_PAUSE;
     public final AtomicInteger maxPauseQueryCount = new AtomicInteger();
@@ -102,7 +104,7 @@ public final class FakeNode implements AdminService, IngestService, ScoringServi
 
     @Override
     public CompletableFuture<SourceList> listSources() {
-        return CompletableFuture.completedFuture(SourceList.getDefaultInstance());
+        return recordRequest(ListSourcesRequest.getDefaultInstance(), sources);
     }
 
     @Override

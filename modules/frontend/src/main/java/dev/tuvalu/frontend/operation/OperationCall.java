@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One authenticated call of an operation, over either protocol.
@@ -35,6 +36,9 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 public abstract class OperationCall<Q, R extends Message> implements UploadPool.Upload {
     private static final int UPLOAD_OVERHEAD_BYTES = 4 << 10;
     private static final int DECOMPRESSED_CHUNK_BYTES = 64 << 10;
+
+    /** Exceeds every token, so a call that has saved something is never refused for its response. */
+    private static final int MAX_UNCHARGED_RESPONSE_BYTES = 64 << 10;
 
     private enum State {
         RECEIVING,
@@ -215,8 +219,9 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
             }
             var _ = operation.executeRequest(request, reservation, isJson()).whenComplete((response, error) -> {
                 body.clear();
-                if (error != null) {
-                    failRequest(error);
+                Throwable failure = error != null ? error : chargeResponse(response);
+                if (failure != null) {
+                    failRequest(failure);
                 } else if (response.getSerializedSize() > maxInlineBytes) {
                     admission.bulkExecutor.execute(() -> completeRequest(request, response));
                 } else {
@@ -228,6 +233,19 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
                     "body", "cannot be decoded: " + Objects.requireNonNullElse(error.getMessage(), "it is truncated")));
         } catch (RuntimeException error) {
             failRequest(error);
+        }
+    }
+
+    /** Charges a response that exceeds its estimate before it is encoded. Returns the refusal if the budget is exhausted. */
+    private @Nullable TuvaluException chargeResponse(R response) {
+        long sizeBytes = response.getSerializedSize();
+        try {
+            if (sizeBytes > Math.max(MAX_UNCHARGED_RESPONSE_BYTES, reservation.getReservedBytes())) {
+                reservation.addBytes(sizeBytes - reservation.getReservedBytes());
+            }
+            return null;
+        } catch (TuvaluException refusal) {
+            return refusal;
         }
     }
 

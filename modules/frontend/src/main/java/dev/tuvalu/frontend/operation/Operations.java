@@ -152,6 +152,9 @@ public final class Operations {
                     return RequestMemory.estimateOperation(request);
                 },
                 (request, _) -> requireNonNull(services.ingest()).sendOperation(request));
+        var listings = new SourceListings(atToken -> atToken.isEmpty()
+                ? requireNonNull(services.ingest()).listSources()
+                : requireNonNull(services.ingest()).listSourcesAt(atToken));
         sources = createDataOperation(
                 "sources",
                 TokenScope.READ,
@@ -159,9 +162,7 @@ public final class Operations {
                     requireService(services.ingest(), "Source requests", "an ingest node");
                     return ADMIN_RESPONSE_BYTES;
                 },
-                (request, _) -> request.getAtToken().isEmpty()
-                        ? requireNonNull(services.ingest()).listSources()
-                        : requireNonNull(services.ingest()).listSourcesAt(request.getAtToken()));
+                (request, _) -> listings.requestList(request.getAtToken()));
         sourceUpdate = createDataOperation(
                 "source_update",
                 TokenScope.ADMIN,
