@@ -30,7 +30,7 @@ public final class LocalRowReader {
     private static final int MAX_WAITING_READS = 4096;
 
     /** Such a read also holds one of the permits of {@link RowCollector}, so this leaves half of them to other reads. */
-    private static final int MAX_WAITING_FALLBACK_READS = RowCollector.MAX_WAITING_PEER_READS / 2;
+    private static final int MAX_WAITING_FALLBACK_READS = PeerReadPermits.MAX_WAITING_PEER_READS / 2;
 
     /** One thread's reusable buffers. */
     private static final class Scratch {

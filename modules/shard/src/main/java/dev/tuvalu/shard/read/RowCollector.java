@@ -21,7 +21,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Completes a node's public reads. Each shard comes from the first of these that can supply it at or above its version
@@ -40,14 +39,8 @@ final class RowCollector {
     /** Allows a loop 8,000 calls per second. See journal/active-set.md. */
     private static final Duration INTERVAL_PER_CALL = Duration.ofNanos(125_000);
 
-    /** Beyond this, a read would only wait for the loop, and the waiting reads would exhaust the heap. */
-    private static final int MAX_PEER_READS_PER_LOOP = 256;
-
     /** Only the reads of one loop share calls, so a loop receives this many before the next one is used. */
     private static final int TARGET_PEER_READS_PER_LOOP = 24;
-
-    /** Reads that may wait for a token are open for longer without using the loop. */
-    static final int MAX_WAITING_PEER_READS = 1024;
 
     /** Added to the hedge delay of the local disk for each key, so that a large read is not taken for a slow one. */
     private static final Duration DISK_DELAY_PER_KEY = Duration.ofNanos(200_000);
@@ -66,8 +59,7 @@ final class RowCollector {
     private final KeyFetcher keyFetcher;
     private final Counter peerReads;
     private final Counter dormantKeys;
-    private final Semaphore peerReadPermits;
-    private final Semaphore waitingPeerReadPermits = new Semaphore(MAX_WAITING_PEER_READS);
+    private final PeerReadPermits peerReadPermits;
 
     RowCollector(
             NodeContext context,
@@ -96,7 +88,7 @@ final class RowCollector {
         this.diskHedges = new DiskHedgeScheduler(context::getNanos);
         this.keyFetcher =
                 new KeyFetcher(context.getModelLoops().getLast(), cluster, peersByShard, hedgeDelay, diskHedges);
-        this.peerReadPermits = new Semaphore(MAX_PEER_READS_PER_LOOP * peerLoops.size());
+        this.peerReadPermits = new PeerReadPermits(context, peerLoops.size());
         this.dormantKeys = Counter.builder("tuvalu.serving.dormant.keys")
                 .description("Dormant keys that a scorer, or a replica with a late disk, read from its peers")
                 .register(context.metrics());
@@ -184,7 +176,7 @@ final class RowCollector {
     }
 
     private void admitPeerRead(RowRead read, Runnable respond, CompletableFuture<?> result) {
-        Semaphore permits = acquirePeerReadPermit(read);
+        Semaphore permits = peerReadPermits.acquirePermit(read);
         if (permits == null) {
             result.completeExceptionally(new TuvaluException(
                     ErrorCode.OVERLOADED,
@@ -205,17 +197,6 @@ final class RowCollector {
                 result.completeExceptionally(createFailure(read, cause));
             }
         });
-    }
-
-    /** Returns the source of the permit, or null. Without a permit for a waiting read, it ends the read's wait. */
-    private @Nullable Semaphore acquirePeerReadPermit(RowRead read) {
-        if (read.getOptions().maxWait().isPositive()) {
-            if (waitingPeerReadPermits.tryAcquire()) {
-                return waitingPeerReadPermits;
-            }
-            read.endTokenWait();
-        }
-        return peerReadPermits.tryAcquire() ? peerReadPermits : null;
     }
 
     private PeerLoop selectPeerLoop() {

@@ -1,0 +1,47 @@
+package dev.tuvalu.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.core.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class LargeNetworkReadTest {
+    private static final int DENSE_SHARD = 1;
+    private static final int REQUEST_COUNT = 200;
+
+    /** A read holds 1 MB for the network, so 64 MiB suffice for fewer than 64 at a time. */
+    @Test
+    void laggingReplicaRefusesTheRequestsWhoseNetworksWouldNotFit() {
+        var scenario = Scenario.startIdle(new ClusterSpec(2, 2, 2, ClusterSpec.DEFAULT.overrides())
+                .withOverrides("cluster.shards=1", "model.dimension=64", "model.hidden_units=512"));
+        SimulatedNode replica = scenario.cluster.getNode("replica-0");
+        scenario.blockSteps(replica, DENSE_SHARD);
+        scenario.trainRange(0, 10);
+        scenario.simulator.runFor(ofSeconds(35));
+
+        List<CompletableFuture<ScoreResponse>> calls = Stream.generate(() -> scenario.cluster
+                        .getClient()
+                        .scoreCandidates(
+                                replica,
+                                scenario.requests.createFullScoreRequest().build()))
+                .limit(REQUEST_COUNT)
+                .toList();
+        scenario.cluster.runUntil(
+                "every call has ended", () -> calls.stream().allMatch(CompletableFuture::isDone), Scenario.TIMEOUT);
+
+        List<ErrorCode> errorCodes = calls.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .map(call -> ((TuvaluException) EventLoop.unwrapFailure(call.exceptionNow())).getCode())
+                .toList();
+        assertThat(errorCodes).containsOnly(ErrorCode.OVERLOADED).hasSizeBetween(REQUEST_COUNT / 2, REQUEST_COUNT - 1);
+        assertThat(scenario.scoreCandidates(replica, /* allowStale= */ false).getStale())
+                .isFalse();
+    }
+}
