@@ -33,6 +33,7 @@ import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.Transport;
 import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.core.storage.Storage;
+import dev.tuvalu.ingest.clock.ClockExchange;
 import dev.tuvalu.ingest.deduplication.FingerprintEditor;
 import dev.tuvalu.ingest.deduplication.FingerprintSet;
 import dev.tuvalu.ingest.operation.BarrierRounds;
@@ -98,6 +99,7 @@ public final class IngestNode implements IngestService {
     private final BarrierRounds barriers;
     private final BarrierRounds proofBarriers;
     private final OperationSequencer sequencer;
+    private final ClockExchange clockExchange;
     private final AtomicBoolean hasReceivedEvents = new AtomicBoolean();
     private final TokenMerger tokenMerger;
 
@@ -121,10 +123,20 @@ public final class IngestNode implements IngestService {
                 settings.requestTimeout(),
                 deadlines,
                 batch -> routeBatch(batch).thenApply(AppendBatchResponse::getOffset));
+        this.clockExchange = new ClockExchange(
+                context.controlLoop(), cluster, partitionCount, index -> readLocalHead(index, /* isUrgent= */ true));
         for (int index = 0; index < partitionCount; index++) {
             var partition = new Partition(
                     PartitionContext.create(
-                            index, context, cluster.getClock(), storage, settings, deadlines, sequencer, metrics),
+                            index,
+                            context,
+                            cluster.getClock(),
+                            clockExchange,
+                            storage,
+                            settings,
+                            deadlines,
+                            sequencer,
+                            metrics),
                     cluster);
             partitions.add(partition);
             batchRouters.add(new LeaderRouter(partition.getLoop(), cluster, settings.requestTimeout()));
@@ -144,7 +156,7 @@ public final class IngestNode implements IngestService {
         transport.register(LeaderMethods.CONFIRM_OFFSET, this::confirmOffset);
         transport.register(LeaderMethods.GET_HEADS, this::readLocalHeads);
         transport.register(LeaderMethods.LIST_SOURCES, this::listLocalSources);
-
+        transport.register(ClockExchange.EXCHANGE_CLOCKS, clockExchange::respondToExchange);
         transport.register(LeaderMethods.READ_STATE, this::readLocalState);
         transport.register(FingerprintEditor.READ_COPY, this::readLocalCopy);
         transport.registerStream(
@@ -156,6 +168,7 @@ public final class IngestNode implements IngestService {
         metrics.registerGauges(partitions);
         cluster.addListener(this::applyPlacement);
         controlLoop.execute(this::applyPlacement);
+        clockExchange.start();
         controlLoop.execute(deadlines::detectPauses);
         controlLoop.execute(diskAdmission::updatePeriodically);
     }
@@ -165,9 +178,7 @@ public final class IngestNode implements IngestService {
         ClusterView view = cluster.getView();
         return IntStream.range(0, partitions.size()).allMatch(index -> {
             String leader = view.getPartition(index).getLeader();
-            return leader.equals(context.name())
-                    ? partitions.get(index).getProgress().state() == State.LEADING
-                    : view.findMember(leader) != null;
+            return leader.equals(context.name()) ? partitions.get(index).isReady() : view.findMember(leader) != null;
         });
     }
 
@@ -502,12 +513,15 @@ public final class IngestNode implements IngestService {
                         ConfirmOffsetResponse.newBuilder().setEndOffset(offset).build());
     }
 
+    private CompletableFuture<Long> readLocalHead(int index, boolean isUrgent) {
+        Partition partition = partitions.get(index);
+        return callOnLoop(partition.getLoop(), () -> partition.readHead(isUrgent), Function.identity());
+    }
+
     private CompletableFuture<GetHeadsResponse> readLocalHeads(GetHeadsRequest request) {
         List<PartitionStatus> assigned = listPartitions();
         List<CompletableFuture<Long>> heads = assigned.stream()
-                .map(status -> partitions.get(status.getPartition()))
-                .map(partition -> callOnLoop(
-                        partition.getLoop(), () -> partition.readHead(request.getUrgent()), Function.identity()))
+                .map(status -> readLocalHead(status.getPartition(), request.getUrgent()))
                 .toList();
         return callOnLoop(context.controlLoop(), () -> LoopFutures.collectValues(heads), offsets -> {
             var response = GetHeadsResponse.newBuilder();

@@ -10,6 +10,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.cluster.TokenIssuer;
 import dev.tuvalu.core.proto.Member;
@@ -55,7 +56,8 @@ public final class IngestCluster {
     public final Simulator simulator;
     public final SimulatedProcess client;
     public final List<Node> nodes = new ArrayList<>();
-    private final Placement.Builder placement = Placement.newBuilder();
+    private final Placement.Builder placement =
+            Placement.newBuilder().setVersions(ClusterVersions.createState(ClusterVersions.MAX_VERSION));
 
     /** Starts the nodes, and waits until partition p is led by node p modulo {@code nodeCount}. */
     public IngestCluster(long seed, int nodeCount, String overrides) {

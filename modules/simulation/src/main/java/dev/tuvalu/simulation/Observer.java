@@ -57,6 +57,10 @@ final class Observer {
         }
     }
 
+    void observeBatchAttempt(SendEventsRequest request) {
+        checkInvariants(invariant -> invariant.checkBatchAttempt(request));
+    }
+
     void observeAcknowledgement(SendEventsRequest request, Token token) {
         checkInvariants(invariant -> invariant.checkAcknowledgement(request, token));
         history.getEvents().recordAcknowledgement(Fingerprint.compute(request), history.getNanos());

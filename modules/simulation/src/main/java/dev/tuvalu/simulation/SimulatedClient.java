@@ -49,6 +49,7 @@ public final class SimulatedClient {
     }
 
     public CompletableFuture<Token> sendEvents(SimulatedNode node, SendEventsRequest request) {
+        observer.observeBatchAttempt(request);
         return callNode(
                 node,
                 services ->

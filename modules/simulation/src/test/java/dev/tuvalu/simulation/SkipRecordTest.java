@@ -169,7 +169,7 @@ class SkipRecordTest {
     }
 
     /** Sends each "ACTION CATEGORY [SKIP_FLAG]" of {@code swipes} after the acknowledgement of the previous one. */
-    private static Token sendSwipes(Scenario scenario, String swipes) {
+    static Token sendSwipes(Scenario scenario, String swipes) {
         Token token = Token.EMPTY;
         for (String swipe : swipes.split(", ", -1)) {
             String[] fields = swipe.split(" ", -1);
@@ -193,7 +193,7 @@ class SkipRecordTest {
     }
 
     /** Asserts that on every replica exactly {@code expected}, from the lowest score on, have scores below their predictions. */
-    private static void assertDemotions(Scenario scenario, Token token, int... expected) {
+    static void assertDemotions(Scenario scenario, Token token, int... expected) {
         SimulatedCluster cluster = scenario.cluster;
         cluster.runUntil("the swipes are trained", () -> cluster.getHistory().isTrained(token), Scenario.TIMEOUT);
         for (SimulatedNode replica : cluster.listNodes(Role.REPLICA)) {

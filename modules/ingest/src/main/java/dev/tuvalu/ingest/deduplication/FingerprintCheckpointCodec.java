@@ -4,6 +4,7 @@ import static dev.tuvalu.core.storage.StoredMessages.checkVersion;
 import static dev.tuvalu.core.storage.StoredMessages.parseMessage;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.core.cluster.SwipeTime;
 import dev.tuvalu.ingest.partition.CommittedState;
 import dev.tuvalu.ingest.proto.FingerprintChunk;
 import dev.tuvalu.ingest.proto.PartitionHeader;
@@ -13,6 +14,10 @@ import java.util.List;
 public final class FingerprintCheckpointCodec {
     private static final String FORMAT = "fingerprint checkpoint";
     static final int FORMAT_VERSION = 6;
+
+    /** The version of a header with {@code latest_append_time}, which exists only from cluster version 2. */
+    private static final int TIMED_FORMAT_VERSION = 7;
+
     private static final int CHUNK_BYTES = 256 << 10;
 
     private FingerprintCheckpointCodec() {}
@@ -24,6 +29,10 @@ public final class FingerprintCheckpointCodec {
 
         state.deletions().writeHeader(header);
         state.backlog().writeHeader(header);
+        long latestAppendTime = state.latestAppendTime().get();
+        if (SwipeTime.isExact(latestAppendTime)) {
+            header.setFormatVersion(TIMED_FORMAT_VERSION).setLatestAppendTime(latestAppendTime);
+        }
         return header.build();
     }
 
@@ -41,7 +50,7 @@ public final class FingerprintCheckpointCodec {
 
     public static PartitionHeader decodeHeader(ByteString bytes) {
         PartitionHeader header = parseMessage(FORMAT, PartitionHeader.parser(), bytes);
-        checkVersion(FORMAT, header.getFormatVersion(), 1, FORMAT_VERSION);
+        checkVersion(FORMAT, header.getFormatVersion(), 1, TIMED_FORMAT_VERSION);
         return header.getFormatVersion() <= LegacyPartitionHeaders.LAST_FORMAT_VERSION
                 ? LegacyPartitionHeaders.convertHeader(header)
                 : header;

@@ -215,7 +215,7 @@ public final class FingerprintEditor {
                     .toByteString());
         }
         PartitionHeader.Builder edited = position.toBuilder()
-                .setFormatVersion(FingerprintCheckpointCodec.FORMAT_VERSION)
+                .setFormatVersion(Math.max(FingerprintCheckpointCodec.FORMAT_VERSION, position.getFormatVersion()))
                 .setClockMillis(FingerprintIndex.getEndMillis(uncertainSecond))
                 .setLastRoutingHashSecond(header.getLastRoutingHashSecond())
                 .setLostFingerprintsSecond(hasLostFingerprints ? uncertainSecond : header.getLostFingerprintsSecond())

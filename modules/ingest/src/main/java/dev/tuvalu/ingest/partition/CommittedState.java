@@ -20,10 +20,12 @@ import dev.tuvalu.log.EntryWindow;
 import dev.tuvalu.log.Log;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /**
  * What a node derives from the committed entries of a log. Recovery, live commits and standbys change it by the same code.
  *
+ * @param latestAppendTime the highest {@code append_time}, or 0
  * @param window the latest entries; empty on a standby
  * @param summaries the latest entries as standbys receive them
  * @param lostFingerprintsOffset the first offset at which an entry can accept the loss of fingerprints
@@ -34,6 +36,7 @@ public record CommittedState(
 
         PendingDeletions deletions,
         Backlog backlog,
+        LongAccumulator latestAppendTime,
         EntryWindow<ByteString> window,
         EntryWindow<EntrySummary> summaries,
         long lostFingerprintsOffset) {
@@ -57,6 +60,7 @@ public record CommittedState(
                 new SourceOffsets(header),
                 new PendingDeletions(header),
                 backlog,
+                new LongAccumulator(Math::max, header.getLatestAppendTime()),
                 window,
                 summaries,
                 header.getLostFingerprintsOffset());
@@ -96,6 +100,7 @@ public record CommittedState(
         sources.addBatches(batches);
 
         deletions.addBatches(batches);
+        batches.forEach(batch -> latestAppendTime.accumulate(batch.getAppendTime()));
         backlog.addEntry(summary.getSizeBytes());
     }
 

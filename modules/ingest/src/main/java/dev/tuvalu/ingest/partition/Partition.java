@@ -1,5 +1,7 @@
 package dev.tuvalu.ingest.partition;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -13,6 +15,7 @@ import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.MessageStream;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.StreamListener;
+import dev.tuvalu.ingest.clock.LeaderClock;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import dev.tuvalu.ingest.proto.ReadStateRequest;
@@ -78,6 +81,7 @@ public final class Partition {
     private Scope attempt;
     private int failureCount;
     private volatile boolean hasLostFingerprints;
+    private volatile @Nullable LeaderClock leaderClock;
     private volatile Progress progress = new Progress(State.UNASSIGNED, 0, OptionalLong.empty(), 0, 0, 0);
 
     public Partition(PartitionContext context, Cluster cluster) {
@@ -95,6 +99,11 @@ public final class Partition {
 
     public Progress getProgress() {
         return progress;
+    }
+
+    /** Returns whether this node leads the partition, and the other leaders have confirmed that. Thread-safe. */
+    public boolean isReady() {
+        return progress.state() == State.LEADING && requireNonNull(leaderClock).isReady();
     }
 
     /** Returns whether this node leads the partition, and the {@link RepairGuard} refuses new batches. Thread-safe. */
@@ -245,6 +254,7 @@ public final class Partition {
         repairTimestamp = recovered.writer().getRepairTimestamp();
         leader = new PartitionLeader(
                 context, attempt, recovered, eventServer, () -> recordCommit(recovered.state()), this::scheduleRetry);
+        leaderClock = leader.getClock();
     }
 
     private void recordCommit(CommittedState state) {

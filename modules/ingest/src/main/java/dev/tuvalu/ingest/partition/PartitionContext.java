@@ -8,6 +8,7 @@ import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.ingest.IngestSettings;
 import dev.tuvalu.ingest.RequestDeadlines;
+import dev.tuvalu.ingest.clock.ClockExchange;
 import dev.tuvalu.ingest.operation.OperationSequencer;
 import dev.tuvalu.log.CheckpointStore;
 import dev.tuvalu.log.Log;
@@ -22,6 +23,7 @@ public record PartitionContext(
         Schema schema,
         EventLoop loop,
         ClusterClock clock,
+        ClockExchange clockExchange,
         Log eventLog,
         CheckpointStore checkpoints,
         IngestSettings settings,
@@ -34,6 +36,7 @@ public record PartitionContext(
             int partition,
             NodeContext node,
             ClusterClock clock,
+            ClockExchange clockExchange,
             Storage storage,
             IngestSettings settings,
             RequestDeadlines deadlines,
@@ -45,6 +48,7 @@ public record PartitionContext(
                 node.schema(),
                 loop,
                 clock,
+                clockExchange,
                 new Log(StoredNames.getEventLogName(partition), storage, loop, LogSettings.fromConfig(node.config())),
                 new CheckpointStore(StoredNames.getFingerprintCheckpointName(partition), storage, loop),
                 settings,

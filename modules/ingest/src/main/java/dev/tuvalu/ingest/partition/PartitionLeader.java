@@ -11,6 +11,7 @@ import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.BatchEncoder;
+import dev.tuvalu.ingest.clock.LeaderClock;
 import dev.tuvalu.ingest.deduplication.FingerprintCheckpointer;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A batch is appended only if it passes the {@link DuplicateDetector}, its {@link RequestDeadlines deadline}, the {@link
  *       SourceFences} and the {@link PartitionBudgets}, in that order.
  *   <li>A source's offset is compared only while no pending batch changes it.
- *   <li>A batch and its duplicates are acknowledged only after its commit.
+ *   <li>A batch and its duplicates are acknowledged only after its commit, and with events only once the {@link LeaderClock} has passed its time.
  *   <li>A head, the absence of a batch, or the offsets in a refusal, are returned only after the commit of an append that began after the request.
  *   <li>Events are truncated only below both the trained offset and the checkpoint's offset.
  * </ul>
@@ -69,6 +70,7 @@ public final class PartitionLeader {
     private final FingerprintCheckpointer checkpointer;
     private final DeletionCompleter deletionCompleter;
     private final EventServer eventServer;
+    private final LeaderClock leaderClock;
     private final AppendClock appendClock;
     private final Runnable onCommit;
     private final Consumer<Throwable> onFailure;
@@ -104,7 +106,14 @@ public final class PartitionLeader {
         this.budgets = new PartitionBudgets(context, state, uncommitted);
         this.checkpointer = new FingerprintCheckpointer(context, scope, state, recovered.checkpointOffset());
         this.deletionCompleter = new DeletionCompleter(context, scope, state, this::appendBatch);
-        this.appendClock = new AppendClock(context.clock());
+        this.leaderClock = new LeaderClock(
+                context.clockExchange(),
+                scope,
+                context.partition(),
+                state.getEndOffset(),
+                state.latestAppendTime().get(),
+                writer.getRepairTimestamp());
+        this.appendClock = new AppendClock(context.clock(), leaderClock);
         this.eventServer = eventServer;
         this.onCommit = onCommit;
         this.onFailure = onFailure;
@@ -117,16 +126,38 @@ public final class PartitionLeader {
         return state;
     }
 
+    LeaderClock getClock() {
+        return leaderClock;
+    }
+
     SourceHistory getSourceHistory() {
         return sourceHistory;
     }
 
     /** Returns an exclusive offset that covers the batch, or its original, once that is committed. */
     CompletableFuture<AppendBatchResponse> appendBatch(AppendBatchRequest request) {
+        if (request.getBatch().getLabels().isEmpty()) {
+            return commitBatch(request);
+        }
+        if (leaderClock.isAwaitingConfirmation()) {
+            return leaderClock.awaitConfirmation().thenCompose(_ -> appendBatch(request));
+        }
+        return commitBatch(request).thenCompose(this::awaitAppendTime);
+    }
+
+    /** The time of a duplicate's original is unknown, so every response waits for the latest committed one. */
+    private CompletableFuture<AppendBatchResponse> awaitAppendTime(AppendBatchResponse response) {
+        long time = state.latestAppendTime().get();
+        return leaderClock.hasPassed(time)
+                ? CompletableFuture.completedFuture(response)
+                : leaderClock.awaitTime(time).thenApply(_ -> response);
+    }
+
+    private CompletableFuture<AppendBatchResponse> commitBatch(AppendBatchRequest request) {
         StoredBatch batch = request.getBatch();
         CompletableFuture<?> offsetChange = findOffsetChange(request);
         if (offsetChange != null) {
-            return offsetChange.thenCompose(_ -> appendBatch(request));
+            return offsetChange.thenCompose(_ -> commitBatch(request));
         }
         CompletableFuture<AppendBatchResponse> original = duplicates.findOriginal(request);
         if (original != null) {
@@ -166,6 +197,7 @@ public final class PartitionLeader {
     void stop(TuvaluException cause) {
         writer.close();
         uncommitted.failBatches(cause);
+        leaderClock.failWaits(cause);
         if (requestedHead != null) {
             requestedHead.completeExceptionally(cause);
         }
@@ -251,7 +283,8 @@ public final class PartitionLeader {
 
     private void appendEntry() {
         List<StoredBatch> batches = takeBatches();
-        ByteString entry = EventEntryCodec.encodeEntry(appendClock.setAppendTimes(batches, scope.getNanos()));
+        List<StoredBatch> timedBatches = appendClock.setAppendTimes(batches, scope.getNanos());
+        ByteString entry = EventEntryCodec.encodeEntry(timedBatches);
         appendsInFlight++;
         long startNanos = scope.getNanos();
         lastAppendNanos = startNanos;
@@ -261,7 +294,7 @@ public final class PartitionLeader {
                 append,
                 offset -> {
                     provedAtNanos = startNanos;
-                    commitEntry(offset, entry, batches);
+                    commitEntry(offset, entry, batches, timedBatches);
                 },
                 onFailure);
         CompletableFuture<Long> head = requestedHead;
@@ -299,7 +332,7 @@ public final class PartitionLeader {
         return batch.hasOperation() || batch.hasAnnouncement();
     }
 
-    private void commitEntry(long offset, ByteString entry, List<StoredBatch> batches) {
+    private void commitEntry(long offset, ByteString entry, List<StoredBatch> batches, List<StoredBatch> timedBatches) {
         checkState(
                 offset == state.getEndOffset(),
                 "Out-of-order commit: partition=%s, offset=%s, expectedOffset=%s",
@@ -309,7 +342,7 @@ public final class PartitionLeader {
         appendsInFlight--;
         flushQueue();
         sourceHistory.recordEntry(batches);
-        state.applyEntry(entry, batches);
+        state.applyEntry(entry, timedBatches);
         eventServer.recordCommit();
         long nowNanos = scope.getNanos();
         for (StoredBatch batch : batches) {
@@ -325,6 +358,7 @@ public final class PartitionLeader {
         checkpointer.startCheckpointIfDue();
         deletionCompleter.startIfPending();
         writer.truncate(Math.min(state.backlog().getTrainedOffset(), checkpointer.getCheckpointOffset()));
+        leaderClock.recordCommit();
         onCommit.run();
     }
 }

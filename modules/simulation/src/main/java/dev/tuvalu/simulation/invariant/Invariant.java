@@ -28,6 +28,7 @@ public interface Invariant {
                 new ExactlyOnce(history),
                 new ContiguousSources(history),
                 new OperationOrder(history),
+                new SwipeOrder(history),
                 new SnapshotReflectsToken(history),
                 new AlignedCut(history),
                 new DurableDeletionRecord(history),
@@ -41,6 +42,9 @@ public interface Invariant {
     default void checkBatch(CommittedBatch batch) {}
 
     default void checkStep(CommittedStep step) {}
+
+    /** Receives every attempt to send a batch without a source, before a node does. */
+    default void checkBatchAttempt(SendEventsRequest request) {}
 
     default void checkAcknowledgement(SendEventsRequest request, Token token) {}
 

@@ -18,10 +18,10 @@ final class RecordPrefetcher {
 
     /** Readable memory that is prefetched for an empty map. */
     private static final long PLACEHOLDER =
-            Arena.global().allocate(2 * CACHE_LINE_BYTES, CACHE_LINE_BYTES).address();
+            Arena.global().allocate(3 * CACHE_LINE_BYTES, CACHE_LINE_BYTES).address();
 
     private final RecordMaps maps;
-    private final int secondLoadOffset;
+    private final int lastLoadOffset;
     private final long[] keys = new long[BATCH_SIZE];
     private final long[] addresses = new long[BATCH_SIZE];
     private final int[] slots = new int[BATCH_SIZE];
@@ -32,7 +32,7 @@ final class RecordPrefetcher {
 
     RecordPrefetcher(RecordMaps maps) {
         this.maps = maps;
-        this.secondLoadOffset = Math.min(CACHE_LINE_BYTES, (maps.getMinWidth() - 1) * Long.BYTES);
+        this.lastLoadOffset = Math.min(2 * CACHE_LINE_BYTES, (maps.getMinWidth() - 1) * Long.BYTES);
     }
 
     /** Prefetches the batch of pairs from {@code start}. A time is treated as a key, which is harmless. */
@@ -71,7 +71,7 @@ final class RecordPrefetcher {
                     ? PLACEHOLDER
                     : maps.getBlock(records.getWords()[offset]).getWordAddress(slot, 0);
         }
-        prefetchSink = loadAddresses(count, secondLoadOffset);
+        prefetchSink = loadAddresses(count, lastLoadOffset);
     }
 
     private void prefetchKeys(int count) {
@@ -94,13 +94,16 @@ final class RecordPrefetcher {
                 addresses[index] = block.getWordAddress(slots[index], 0);
             }
         }
-        prefetchSink = sink + loadAddresses(count, secondLoadOffset);
+        prefetchSink = sink + loadAddresses(count, lastLoadOffset);
     }
 
-    private long loadAddresses(int count, int secondOffset) {
+    private long loadAddresses(int count, int lastOffset) {
+        int middleOffset = lastOffset / 2 & -Long.BYTES;
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += NativeMemory.getLong(addresses[index]) + NativeMemory.getLong(addresses[index] + secondOffset);
+            sum += NativeMemory.getLong(addresses[index])
+                    + NativeMemory.getLong(addresses[index] + middleOffset)
+                    + NativeMemory.getLong(addresses[index] + lastOffset);
         }
         return sum;
     }

@@ -17,11 +17,12 @@ import jdk.incubator.vector.LongVector;
  *
  * <p>A history has her latest {@code duration} swipes and the {@code window - 1} skips before those, which is all that the rule
  * reads. They are ordered by their times, so the order in which the partitions deliver them has no effect. The first word is a header, and the others are
- * {@link SwipeEntry} words, latest first. Under the default rule they fill two cache lines. The header, from its lowest bit:
+ * {@link SwipeEntry} words, latest first. With exact times, each further word has the 31 low bits of two entries' times, in its halves, and its
+ * highest bit is set. Under the default rule a record then fills three cache lines. The header, from its lowest bit:
  *
  * <pre>
- * 32 bits  the low bits of the latest swipe's time
- *  1 bit   whether that time is known
+ * 32 bits  the low bits of the latest swipe's time, in units of 262 microseconds; odd with exact times, and 0 if it is unknown
+ *  1 bit   whether that is a time of cluster version 1
  *  1 bit   whether the user has demotions
  * 30 bits  the shard clock at the last change, in units of 1,024 ms, plus 1
  * </pre>
@@ -37,18 +38,31 @@ final class SkipHistory {
     private static final int CLOCK_SHIFT = 34;
     private static final long CLOCK_UNIT_MILLIS = 1024;
 
-    static final int MAX_LENGTH =
-            FIRST_ENTRY + (SkipRule.MAX_DURATION + SkipRule.MAX_WINDOW) * SwipeEntry.MAX_CATEGORIES;
+    private static final int LOW_TIME_BITS = 31;
+    private static final int HEADER_TIME_SHIFT = 6;
+    private static final int MAX_ENTRY_COUNT =
+            (SkipRule.MAX_DURATION + SkipRule.MAX_WINDOW) * SwipeEntry.MAX_CATEGORIES;
+    private static final int MAX_ENTRY_END = FIRST_ENTRY + MAX_ENTRY_COUNT;
+
+    static final int MAX_LENGTH = MAX_ENTRY_END + MAX_ENTRY_COUNT / 2;
 
     /** The length of a full history under the default rule, with one category per swipe. */
-    static final int DEFAULT_LENGTH = FIRST_ENTRY + 4 + 11;
+    static final int DEFAULT_LENGTH = FIRST_ENTRY + 4 + 11 + 8;
 
-    // A history that is further ahead of a swipe, or of the owner, has the time of another controller's clock.
+    // In cluster version 1, a history that is further ahead of a swipe, or of the owner, has the time of another
+    // controller's clock.
     private static final long MAX_LEAD_OVER_SWIPE = SwipeTime.convertDuration(Duration.ofHours(1));
     private static final long MAX_LEAD_OVER_OWNER = SwipeTime.convertDuration(Duration.ofSeconds(1));
 
     private final long[] words = new long[MAX_LENGTH + SwipeEntry.MAX_CATEGORIES + 1];
+
+    /** With exact times, the low bits of each entry's time, at the entry's index. */
+    private final int[] lowTimes = new int[words.length];
+
+    /** The end of the entries. */
     private int length;
+
+    private boolean hasExactTimes;
 
     /** Returns a bound, at most a second later, of the shard clock at the last change of a history with {@code firstWord}. */
     static long decodeClockMillis(long firstWord) {
@@ -68,6 +82,14 @@ final class SkipHistory {
             words[HEADER] = 0;
             length = FIRST_ENTRY;
         }
+        hasExactTimes = (words[HEADER] & (HAS_TIME | 1)) == 1;
+        if (hasExactTimes) {
+            length = FIRST_ENTRY + (length - FIRST_ENTRY) * 2 / 3;
+            for (int index = FIRST_ENTRY, source = length; index < length; index += 2, source++) {
+                lowTimes[index] = (int) words[source];
+                lowTimes[index + 1] = (int) (words[source] >>> Integer.SIZE) & Integer.MAX_VALUE;
+            }
+        }
     }
 
     /** Loads a result of {@link #encodeEntries}, before which every later swipe is inserted. Accepts any bytes. */
@@ -75,7 +97,8 @@ final class SkipHistory {
         LongBuffer entries = encoded.asReadOnlyByteBuffer().order(LITTLE_ENDIAN).asLongBuffer();
         words[HEADER] = 0;
         length = FIRST_ENTRY;
-        while (entries.hasRemaining() && length < MAX_LENGTH) {
+        hasExactTimes = false;
+        while (entries.hasRemaining() && length < MAX_ENTRY_END) {
             words[length] = entries.get();
             length += SwipeEntry.setGap(words[length], 0) == 0 ? 0 : 1;
         }
@@ -85,19 +108,29 @@ final class SkipHistory {
     /** Returns the history without its clocks, which are those of this cluster. */
     ByteString encodeEntries() {
         var bytes = ByteBuffer.allocate((length - FIRST_ENTRY) * Long.BYTES).order(LITTLE_ENDIAN);
-        bytes.asLongBuffer().put(words, FIRST_ENTRY, length - FIRST_ENTRY);
-        return UnsafeByteOperations.unsafeWrap(bytes);
+        for (int index = FIRST_ENTRY; index < length; index++) {
+            bytes.putLong(hasExactTimes ? SwipeEntry.setGap(words[index], 0) : words[index]);
+        }
+        return UnsafeByteOperations.unsafeWrap(bytes.flip());
     }
 
     /** Returns the backing array, whose first {@link #getLength} words are the record as of {@code clockMillis}. */
     long[] finishRecord(long clockMillis, boolean hasDemotions) {
-        words[HEADER] =
-                setClock((hasDemotions ? HAS_DEMOTIONS : 0) | (words[HEADER] & (HAS_DEMOTIONS - 1)), clockMillis);
+        long lowBits = hasExactTimes
+                ? Integer.toUnsignedLong((int) (getTime(FIRST_ENTRY) >> HEADER_TIME_SHIFT) | 1)
+                : words[HEADER] & (HAS_DEMOTIONS - 1);
+        words[HEADER] = setClock((hasDemotions ? HAS_DEMOTIONS : 0) | lowBits, clockMillis);
+        if (hasExactTimes) {
+            lowTimes[length] = 0;
+            for (int index = FIRST_ENTRY, target = length; index < length; index += 2, target++) {
+                words[target] = Long.MIN_VALUE | (long) lowTimes[index + 1] << Integer.SIZE | lowTimes[index];
+            }
+        }
         return words;
     }
 
     int getLength() {
-        return length;
+        return hasExactTimes ? length + Math.ceilDiv(length - FIRST_ENTRY, 2) : length;
     }
 
     /** Returns whether the user had demotions when the loaded record was written. */
@@ -107,6 +140,49 @@ final class SkipHistory {
 
     /** Adds the swipe that starts at {@code pair}, as the latest among equal times. Returns false if it cannot have started a demotion. */
     boolean addSwipe(SwipeList swipes, int pair, long time, long ownerTime, SkipRule rule) {
+        if (!hasExactTimes && !SwipeTime.isExact(time)) {
+            return addSwipeByGaps(swipes, pair, time, ownerTime, rule);
+        }
+        // The swipes of cluster version 1 precede all others, so they get the time 0.
+        if (!hasExactTimes) {
+            hasExactTimes = true;
+            for (int index = FIRST_ENTRY; index < length; index++) {
+                setEntry(index, words[index], 0);
+            }
+        }
+        long exactTime = SwipeTime.isExact(time) ? time : 0;
+        int count = swipes.countEntries(pair);
+        int start = FIRST_ENTRY;
+        while (start < length && getTime(start) > exactTime) {
+            start++;
+        }
+        if (start == FIRST_ENTRY && count == 1) {
+            int skipCount = tryPrependEntry(swipes.getEntry(pair), exactTime, rule);
+            if (skipCount != NOT_PREPENDED) {
+                return skipCount >= SkipRule.REQUIRED_SKIP_COUNT;
+            }
+        }
+        System.arraycopy(words, start, words, start + count, length - start);
+        System.arraycopy(lowTimes, start, lowTimes, start + count, length - start);
+        length += count;
+        for (int index = 0; index != count; index++) {
+            setEntry(start + index, swipes.getEntry(pair + index), exactTime);
+        }
+        removeUnusedEntries(rule);
+        return true;
+    }
+
+    private long getTime(int index) {
+        return SwipeEntry.getGap(words[index]) << LOW_TIME_BITS | lowTimes[index];
+    }
+
+    private void setEntry(int index, long entry, long time) {
+        words[index] = SwipeEntry.setGap(entry, time >>> LOW_TIME_BITS);
+        lowTimes[index] = (int) time & Integer.MAX_VALUE;
+    }
+
+    /** Adds a swipe of cluster version 1, in which a standby of the previous release must compute the same record. */
+    private boolean addSwipeByGaps(SwipeList swipes, int pair, long time, long ownerTime, SkipRule rule) {
         // The differences wrap after 13 days.
         int latestTime = (int) words[HEADER];
         long lead = (words[HEADER] & HAS_TIME) == 0 ? Integer.MAX_VALUE : (int) (latestTime - time);
@@ -219,9 +295,10 @@ final class SkipHistory {
      * Adds the latest swipe to the usual history: each swipe has one entry, and only skips follow the recent swipes. No branch depends on the
      * history's length or on the kinds of its swipes, which the processor cannot predict.
      *
+     * @param timeOrGap the swipe's exact time, or else the gap of the entry after it
      * @return for a skip, an upper bound of its category's skips; 0 for another swipe; {@link #NOT_PREPENDED} for another history
      */
-    private int tryPrependEntry(long entry, long nextGap, SkipRule rule) {
+    private int tryPrependEntry(long entry, long timeOrGap, SkipRule rule) {
         int lastRecent = rule.duration();
         int maxLength = rule.duration() + rule.window();
         long tag = SwipeEntry.getTag(entry);
@@ -236,13 +313,17 @@ final class SkipHistory {
         if (length > maxLength || unusualCount != 0) {
             return NOT_PREPENDED;
         }
-        words[FIRST_ENTRY] = SwipeEntry.setGap(words[FIRST_ENTRY], nextGap);
         // The last recent swipe stays only if it is a skip. Otherwise the next entry gets its gap, and keeps its index.
         int removedCount = SwipeEntry.countNonSkip(words[lastRecent] & ((lastRecent - length) >> 31));
-        long next = words[lastRecent + 1];
-        words[lastRecent + 1] =
-                SwipeEntry.setGap(next, SwipeEntry.getGap(next) + removedCount * SwipeEntry.getGap(words[lastRecent]));
         int shiftEnd = maxLength - removedCount * (rule.window() - 1);
+        if (hasExactTimes) {
+            System.arraycopy(lowTimes, FIRST_ENTRY, lowTimes, FIRST_ENTRY + 1, shiftEnd - FIRST_ENTRY - 1);
+        } else {
+            words[FIRST_ENTRY] = SwipeEntry.setGap(words[FIRST_ENTRY], timeOrGap);
+            long next = words[lastRecent + 1];
+            words[lastRecent + 1] = SwipeEntry.setGap(
+                    next, SwipeEntry.getGap(next) + removedCount * SwipeEntry.getGap(words[lastRecent]));
+        }
         // In descending order, so that no iteration reads the result of another.
         for (int index = FIRST_ENTRY + 1 + ((maxLength - 3) & -WordVectors.LANES);
                 index > FIRST_ENTRY;
@@ -251,7 +332,7 @@ final class SkipHistory {
                     .bitwiseBlend(WordVectors.loadVector(words, index - 1), WordVectors.maskIndexes(index, shiftEnd))
                     .intoArray(words, index);
         }
-        words[FIRST_ENTRY] = SwipeEntry.setGap(entry, 0);
+        setEntry(FIRST_ENTRY, entry, hasExactTimes ? timeOrGap : 0);
         length = Math.min(length + 1 - removedCount, maxLength);
         return skipCount * (1 - SwipeEntry.countNonSkip(entry));
     }
@@ -262,7 +343,7 @@ final class SkipHistory {
         int olderSkipCount = 0;
         long gap = 0;
         boolean isRetained = false;
-        for (int index = FIRST_ENTRY; index < length && retainedLength < MAX_LENGTH; index++) {
+        for (int index = FIRST_ENTRY; index < length && retainedLength < MAX_ENTRY_END; index++) {
             long entry = words[index];
             if (!SwipeEntry.isContinuation(entry)) {
                 isRetained = ++swipeCount <= rule.duration()
@@ -270,7 +351,8 @@ final class SkipHistory {
             }
             gap += SwipeEntry.getGap(entry);
             if (isRetained) {
-                words[retainedLength++] = SwipeEntry.setGap(entry, gap);
+                lowTimes[retainedLength] = lowTimes[index];
+                words[retainedLength++] = hasExactTimes ? entry : SwipeEntry.setGap(entry, gap);
                 gap = 0;
             }
         }

@@ -13,7 +13,8 @@ import jdk.incubator.vector.VectorOperators;
  * 40 bits  the category's tag; 0 for a swipe without a category
  *  2 bits  1 for a skip, 2 for an approval, 3 for another swipe
  *  1 bit   set in each further category of a swipe
- * 21 bits  in a history, the <i>gap</i>: the time until the next later entry, which saturates at 9 minutes
+ * 21 bits  the <i>gap</i>. In a history with exact times, it has the high bits of the entry's time. In one of cluster version 1, it is
+ *          the time until the next later entry, which saturates at 9 minutes.
  * </pre>
  */
 public final class SwipeEntry {

@@ -13,7 +13,7 @@ final class WordVectors {
     static final int LANES = Math.clamp(LongVector.SPECIES_PREFERRED.length(), 2, 8);
 
     /** Slots of this width, the usual one of histories, are copied in whole vectors. */
-    private static final int VECTOR_WIDTH = 16;
+    private static final int VECTOR_WIDTH = SkipHistory.DEFAULT_LENGTH;
 
     private static final VectorSpecies<Long> WORDS =
             VectorSpecies.of(long.class, VectorShape.forBitSize(LANES * Long.SIZE));

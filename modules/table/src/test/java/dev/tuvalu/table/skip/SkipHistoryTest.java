@@ -1,0 +1,91 @@
+package dev.tuvalu.table.skip;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tuvalu.core.cluster.SwipeTime;
+import dev.tuvalu.core.data.SwipeKind;
+import dev.tuvalu.core.proto.SkipChanges;
+import dev.tuvalu.table.memory.TableMemory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SkipHistoryTest {
+    private static final long USER = 1;
+
+    private record Swipe(long time, SwipeKind kind, List<Long> tags) {
+        Swipe withTime(long otherTime) {
+            return new Swipe(otherTime, kind, tags);
+        }
+    }
+
+    /** The reference has the same swipes in their order, and in the format of cluster version 1. */
+    @ParameterizedTest
+    @CsvSource({"12, 4, 1", "12, 4, 3", "3, 1, 1", "64, 32, 8"})
+    void ordersExactTimesInAnyOrderOfArrivalWithGapsOfUpToAMonth(int window, int duration, int maxTagCount) {
+        var rule = new SkipRule(window, duration);
+        var random = new Random(window + maxTagCount);
+        for (int trial = 0; trial < 50; trial++) {
+            var swipes = new ArrayList<Swipe>();
+            long clockNanos = 0;
+            for (int index = random.nextInt(1, 3 * window); index > 0; index--) {
+                clockNanos += 5000 + (Duration.ofDays(30).toNanos() >> random.nextInt(50));
+                swipes.add(new Swipe(
+                        SwipeTime.encodeExactTime(clockNanos),
+                        random.nextInt(3) > 0 ? SwipeKind.SKIP : SwipeKind.APPROVAL,
+                        random.longs(random.nextInt(1, maxTagCount + 1), 1, 20)
+                                .distinct()
+                                .boxed()
+                                .toList()));
+            }
+            ByteString expected = computeHistory(
+                    rule, swipes.stream().map(swipe -> swipe.withTime(0)).toList());
+
+            assertThat(computeHistory(rule, swipes)).isEqualTo(expected);
+            Collections.shuffle(swipes, random);
+            assertThat(computeHistory(rule, swipes)).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void ordersSwipesOfClusterVersion1BeforeAllExactOnes() {
+        var rule = new SkipRule(12, 4);
+        long exactTime = SwipeTime.encodeExactTime(0);
+        List<Long> times = List.of(1L << 43, (1L << 43) + 9, exactTime, exactTime + 1);
+        List<Swipe> swipes = IntStream.range(0, times.size())
+                .mapToObj(index -> new Swipe(times.get(index), SwipeKind.SKIP, List.of(index + 1L)))
+                .toList();
+
+        assertThat(computeHistory(rule, List.of(swipes.get(0), swipes.get(3), swipes.get(1), swipes.get(2))))
+                .isEqualTo(computeHistory(
+                        rule, swipes.stream().map(swipe -> swipe.withTime(0)).toList()));
+    }
+
+    /** Commits one step per swipe on an owner and its standby. */
+    private static ByteString computeHistory(SkipRule rule, List<Swipe> swipes) {
+        try (var memory = new TableMemory()) {
+            var owner = new SkipStore(1, true, memory);
+            var standby = new SkipStore(1, true, memory);
+            var encoder = new SkipEncoder(rule);
+            long version = 0;
+            for (Swipe swipe : swipes) {
+                var list = new SwipeList();
+                long[] tags = swipe.tags().stream().mapToLong(Long::longValue).toArray();
+                list.addSwipe(USER, swipe.time(), swipe.kind(), tags, tags.length);
+                SkipChanges changes = encoder.encodeSwipes(owner, list, 0, SkipRetention.UNLIMITED);
+                owner.applyChanges(++version, 0, changes, _ -> true);
+                standby.applyChanges(version, 0, changes, _ -> true);
+            }
+            standby.importSegment(0, standby.exportSegment(0, true));
+            assertThat(standby.digestHistories(0)).isEqualTo(owner.digestHistories(0));
+            return owner.encodeHistory(USER);
+        }
+    }
+}
