@@ -32,6 +32,7 @@ import dev.tuvalu.core.cluster.UpgradeStatuses;
 import dev.tuvalu.core.cluster.Zones;
 import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.data.SchemaParser;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Overview;
 import dev.tuvalu.core.proto.Role;
@@ -102,6 +103,10 @@ record NodeAdmin(
                 .setUnixMs(context.controlLoop().getUnixMillis())
                 .setRetryHorizonMs(
                         context.config().getDuration("ingest.retry_horizon").toMillis());
+        for (Topology.Feature.Builder feature : topology.getFeaturesBuilderList()) {
+            feature.setResponsive(SchemaParser.getFeatureConfig(context.config(), feature.getName())
+                    .getBoolean("responsive"));
+        }
         for (Member member : view.getPlacement().getMembersList()) {
             topology.addNodes(Topology.Node.newBuilder()
                     .setName(member.getName())

@@ -129,21 +129,58 @@ public final class FileReplayer {
             throws IOException {
         int maxFeatureCount = history.getSchema().features().size();
         ReplayIdentity current = ReplayIdentity.computeIdentity(history, replayId, maxFeatureCount);
-        List<String> names = cluster.listSources().getSourcesList().stream()
-                .map(Source::getName)
-                .toList();
+        List<Source> sources = cluster.listSources().getSourcesList();
         for (int featureCount = maxFeatureCount; featureCount > 0; featureCount--) {
             String prefix = ReplayIdentity.formatPrefix(current.endOffset(), featureCount);
-            if (names.stream().anyMatch(name -> name.startsWith(prefix))) {
+            if (sources.stream().anyMatch(source -> source.getName().startsWith(prefix))) {
                 ReplayIdentity candidate = featureCount == maxFeatureCount
                         ? current
                         : ReplayIdentity.computeIdentity(history, replayId, featureCount);
-                if (candidate.sourceNames().stream().anyMatch(names::contains)) {
-                    return candidate;
+                List<Source> ownSources = sources.stream()
+                        .filter(source -> candidate.sourceNames().contains(source.getName()))
+                        .toList();
+                if (!ownSources.isEmpty()) {
+                    return selectUserFeature(history, replayId, featureCount, candidate, ownSources);
                 }
             }
         }
         return current;
+    }
+
+    /** A replay keeps the stripes with which it started, also under another release or another responsive feature. The stored checksum identifies them. */
+    private static ReplayIdentity selectUserFeature(
+            SortedEvents history, String replayId, int featureCount, ReplayIdentity preferred, List<Source> sources)
+            throws IOException {
+        List<Integer> userFeatures =
+                ReplayIdentity.listUserFeatures(history.getSchema().features().subList(0, featureCount));
+        List<Integer> checksums = sources.stream()
+                .filter(source -> source.hasEpoch() && source.getOffset() > 0)
+                .map(Source::getEpoch)
+                .toList();
+        if (checksums.isEmpty()
+                && preferred.userFeature()
+                        != ReplayIdentity.findFirstSingleId(
+                                history.getSchema().features().subList(0, featureCount))
+                && sources.stream()
+                                .mapToLong(source -> Math.max(source.getOffset(), ReplayIdentity.FIRST_OFFSET))
+                                .distinct()
+                                .count()
+                        > 1) {
+            throw new IOException(
+                    "No event was sent. \"tuvalu sources --set\" has given this replay's sources different offsets, and their events depend on"
+                            + " the release that started it. Set all of them to one offset");
+        }
+        if (checksums.isEmpty() || checksums.contains(preferred.orderChecksum())) {
+            return preferred;
+        }
+        for (int userFeature : userFeatures.subList(1, userFeatures.size())) {
+            ReplayIdentity candidate = ReplayIdentity.computeIdentity(history, replayId, featureCount, userFeature);
+            if (checksums.contains(candidate.orderChecksum())) {
+                return candidate;
+            }
+        }
+        // ReplayOffsets refuses this one, unless the replay is finished.
+        return preferred;
     }
 
     private Result sendRows(SortedEvents history) throws IOException {

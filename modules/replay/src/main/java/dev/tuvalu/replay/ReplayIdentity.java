@@ -1,5 +1,7 @@
 package dev.tuvalu.replay;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableDoubleArray;
@@ -13,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Derives the sources of a replay from its rows. Clusters and snapshots store the result, so a change of any hash or
@@ -40,15 +43,44 @@ record ReplayIdentity(
     /** Stripes with consecutive routing hashes modulo this number divide evenly among any divisor of it as partitions. */
     private static final int ROUTING_MODULUS = 3 * 5 * 7 * 16;
 
-    /** Makes one pass. It ignores the features from {@code featureCount} on, as a cluster without them would. */
-    static ReplayIdentity computeIdentity(SortedEvents history, String replayId, int featureCount) throws IOException {
-        List<Topology.Feature> features = history.getSchema().features().subList(0, featureCount);
-        int userFeature = IntStream.range(0, featureCount)
+    /**
+     * Lists the values of {@code userFeature} with which a replay of {@code features} can have been started. A new one uses the first: the user of the
+     * reaction to skips, or else that of {@link #findFirstSingleId}.
+     */
+    static List<Integer> listUserFeatures(List<Topology.Feature> features) {
+        List<Integer> requestSide = IntStream.range(0, features.size())
                 .filter(index -> features.get(index).getRequestSide()
-                        && !features.get(index).getNumeric()
-                        && features.get(index).getMaxIds() == 0)
-                .findFirst()
-                .orElse(-1);
+                        && !features.get(index).getNumeric())
+                .boxed()
+                .toList();
+        return Streams.concat(
+                        requestSide.stream().filter(index -> features.get(index).getResponsive()),
+                        Stream.of(findFirstSingleId(features)),
+                        requestSide.stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the first request-side ID that is not a list, or -1. It was the {@code userFeature} of release 0.2.0. */
+    static int findFirstSingleId(List<Topology.Feature> features) {
+        return Iterables.indexOf(
+                features, feature -> feature.getRequestSide() && !feature.getNumeric() && feature.getMaxIds() == 0);
+    }
+
+    /** Returns the identity of a new replay. It ignores the features from {@code featureCount} on, as a cluster without them would. */
+    static ReplayIdentity computeIdentity(SortedEvents history, String replayId, int featureCount) throws IOException {
+        return computeIdentity(
+                history,
+                replayId,
+                featureCount,
+                listUserFeatures(history.getSchema().features().subList(0, featureCount))
+                        .getFirst());
+    }
+
+    /** Makes one pass. {@code userFeature} changes the stripes and the checksum, but not the sources' names. */
+    static ReplayIdentity computeIdentity(SortedEvents history, String replayId, int featureCount, int userFeature)
+            throws IOException {
+        List<Topology.Feature> features = history.getSchema().features().subList(0, featureCount);
         var rows = new RowHasher(history, features, userFeature);
         history.forEachRow("Hashing", rows::addRow);
         long endOffset = FIRST_OFFSET + rows.rowCount;

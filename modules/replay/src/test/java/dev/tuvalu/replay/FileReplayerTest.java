@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.SetMultimap;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.SourceNames;
@@ -36,6 +38,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileReplayerTest {
@@ -56,6 +59,7 @@ class FileReplayerTest {
     private List<String> features = List.of("user");
     private ImmutableSortedMap<String, Boolean> actions = ACTIONS;
     private InputOptions inputOptions = InputOptions.DEFAULTS;
+    private String responsiveFeature = "";
     private int maxBatchEvents = 500;
     private String replayId = "";
     private boolean allowsLostOffsets;
@@ -534,6 +538,54 @@ class FileReplayerTest {
         assertThat(replayTexts(older).savedCount()).isEqualTo(2);
     }
 
+    @Test
+    void sendsEachUserOfTheResponsiveFeatureThroughOneSource() throws IOException {
+        features = List.of("tab", "user");
+        responsiveFeature = "user";
+
+        replayTexts(formatRows("tab,user,action", EVENT_COUNT, row -> row % 7 + "," + row % 100 + ",skip"));
+
+        SetMultimap<Long, String> sourcesByUser = HashMultimap.create();
+        for (SendEventsRequest batch : cluster.batches) {
+            batch.getColumns(1)
+                    .getIdsList()
+                    .forEach(user -> sourcesByUser.put(user, batch.getSource().getName()));
+        }
+        assertThat(sourcesByUser.keySet()).hasSize(100);
+        assertThat(sourcesByUser.entries()).hasSize(100);
+    }
+
+    /** Without a responsive feature, the stripes are those of release 0.2.0. */
+    @ParameterizedTest
+    @CsvSource({"'', user", "user, ''"})
+    void resumesWithTheStripesOfItsStart(String initialFeature, String laterFeature) throws IOException {
+        features = List.of("tab", "user");
+        String events = formatRows("tab,user,action", EVENT_COUNT, user -> user % 7 + "," + user + ",skip");
+        responsiveFeature = initialFeature;
+        interruptReplay(40_000, events);
+
+        responsiveFeature = laterFeature;
+        replayTexts(events);
+        cluster.loseBatches(0, 10, /* isUncertain= */ false);
+        replayTexts(events);
+
+        assertThat(replayTexts(events)).isEqualTo(new Result(0, 0));
+        assertEachUserWasSavedOnce();
+    }
+
+    @Test
+    void refusesDifferentOffsetsWhoseStripesAreUnknown() throws IOException {
+        features = List.of("tab", "user");
+        String events = formatRows("tab,user,action", EVENT_COUNT, user -> user % 7 + "," + user + ",skip");
+        replayTexts(events);
+        cluster.rewindTo(cluster.batches.size() - 1);
+        cluster.sources.replaceAll(
+                (_, source) -> source.toBuilder().clearEpoch().build());
+        responsiveFeature = "user";
+
+        assertThatIOException().isThrownBy(() -> replayTexts(events)).withMessageContaining("one offset");
+    }
+
     private void runBeforeFirstBatch(boolean hasEvents, Consumer<SendEventsRequest> action) {
         cluster.beforeBatch = batch -> {
             if ((EventOutcomes.countEvents(batch) > 0) == hasEvents) {
@@ -576,7 +628,8 @@ class FileReplayerTest {
         var schema = new EventSchema(
                 TestSchemas.createSchema(features, actions).features().stream()
                         .map(feature -> feature.toBuilder()
-                                .setRequestSide(feature.getName().equals("user"))
+                                .setRequestSide(List.of("tab", "user").contains(feature.getName()))
+                                .setResponsive(feature.getName().equals(responsiveFeature))
                                 .build())
                         .toList(),
                 actions,
