@@ -66,26 +66,34 @@ class SwipeOrderTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void keepsTheOrderOfABacklogOfHoursWhosePartitionsAreTrainedInTurn(int latePartition) {
+    @Test
+    void keepsTheOrderOfABacklogOfHoursWhosePartitionsAreTrainedInTurn() {
         var scenario = Scenario.startIdle(SPEC);
         List<Role> stoppedRoles = List.of(Role.COORDINATOR, Role.TRAINER, Role.REPLICA);
         stoppedRoles.forEach(scenario::crashNodes);
-        sendSwipes(scenario, String.join(", ", SKIPS, SKIPS, SKIPS, SKIPS, "like 0"));
+        Token skips = sendSwipes(scenario, String.join(", ", SKIPS, SKIPS, SKIPS, SKIPS));
+        Token like = sendSwipes(scenario, "like 0");
         // The clocks of paused processes advance, and simulating them takes no time.
-        scenario.cluster.listNodes(Role.INGEST).forEach(node -> node.getProcess().pause());
+        scenario.cluster
+                .listNodes(Role.INGEST)
+                .forEach(node -> node.getProcess().pause());
         scenario.simulator.runFor(Duration.ofHours(5));
-        scenario.cluster.listNodes(Role.INGEST).forEach(node -> node.getProcess().resume());
-        sendSwipes(scenario, "view 1, view 1");
-        Token token = scenario.cluster.awaitResult(scenario.cluster.getClient().createBarrier(scenario.cluster.drawNode(Role.INGEST)), Scenario.TIMEOUT);
+        scenario.cluster
+                .listNodes(Role.INGEST)
+                .forEach(node -> node.getProcess().resume());
+        Token laterSwipes = like.merge(sendSwipes(scenario, "view 1"));
+        Token token = skips.merge(laterSwipes);
+        int latePartition = IntStream.range(0, PARTITION_COUNT).filter(partition -> laterSwipes.getOffset(partition) == 0).findFirst().orElseThrow();
+        assertThat(skips.getOffset(latePartition)).isPositive();
         for (SimulatedNode trainer : scenario.cluster.listNodes(Role.TRAINER)) {
             scenario.network.dropRequests(
                     trainer.getProcess(),
                     request -> request instanceof EventRequest first && first.getPartition() == latePartition);
         }
         stoppedRoles.forEach(scenario::restartNodes);
-        Token otherPartitions = Token.ofOffsets(IntStream.range(0, PARTITION_COUNT).mapToLong(partition -> partition == latePartition ? 0 : token.getOffset(partition)).toArray());
+        Token otherPartitions = Token.ofOffsets(IntStream.range(0, PARTITION_COUNT)
+                .mapToLong(partition -> partition == latePartition ? 0 : token.getOffset(partition))
+                .toArray());
         scenario.cluster.runUntil(
                 "the other partitions are trained",
                 () -> scenario.cluster.getHistory().isTrained(otherPartitions),
@@ -93,7 +101,7 @@ class SwipeOrderTest {
         scenario.network.heal();
         scenario.awaitStableCluster();
 
-        assertDemotions(scenario, token.merge(scenario.sendBatch(1)));
+        assertDemotions(scenario, token);
     }
 
     @Test
