@@ -31,8 +31,9 @@ class CatchUpTest {
         });
         SimulatedProcess existing = scenario.cluster.getNode("replica-0").getProcess();
         long startBytes = scenario.network.getTraffic(existing).receivedBytes();
-        scenario.simulator.runFor(ofSeconds(5));
-        long liveBytesPerSecond = (scenario.network.getTraffic(existing).receivedBytes() - startBytes) / 5;
+        // The batches have random intervals, so the rate of a shorter period can be 15% too low.
+        scenario.simulator.runFor(ofSeconds(30));
+        long liveBytesPerSecond = (scenario.network.getTraffic(existing).receivedBytes() - startBytes) / 30;
         long snapshotBytes = 4 * idCount * (Long.BYTES + 17 * Short.BYTES + 1);
         Duration idealTime = ofSeconds(snapshotBytes / (liveBytesPerSecond / 2));
 

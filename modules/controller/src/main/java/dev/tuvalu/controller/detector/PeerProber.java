@@ -14,6 +14,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Probes this node's subjects, each with at most one call in flight. The I/O threads that receive a subject's data respond,
@@ -191,19 +193,32 @@ public final class PeerProber {
             endedWaits.removeIf(wait -> tick - wait.lastTick() >= LONG_WINDOW_TICKS);
             if (!inFlight) {
                 inFlight = true;
-                boolean isLarge = needsLargeProbe;
-                BytesValue probe = isLarge ? LARGE_PROBE : BytesValue.getDefaultInstance();
-                loop.onComplete(
-                        cluster.call(name, Cluster.PING, probe, settings.failureTimeout()),
-                        _ -> {
-                            if (isLarge) {
-                                needsLargeProbe = false;
-                                largeResponseNanos.put(name, loop.getNanos());
-                            }
-                            completeProbe(false);
-                        },
-                        _ -> completeProbe(true));
+                CompletableFuture<?> response = needsLargeProbe
+                        ? sendLargeProbe()
+                        : cluster.call(name, Cluster.PING, BytesValue.getDefaultInstance(), settings.failureTimeout());
+                loop.onComplete(response, _ -> completeProbe(false), _ -> completeProbe(true));
             }
+        }
+
+        /** A response after the failure timeout fails the probe, but still shows that the path passes large packets. */
+        private CompletableFuture<Void> sendLargeProbe() {
+            var result = new CompletableFuture<Void>();
+            EventLoop.Timer timeout = loop.schedule(
+                    settings.failureTimeout(), () -> result.completeExceptionally(new TimeoutException()));
+            loop.onComplete(
+                    cluster.call(
+                            name,
+                            Cluster.PING,
+                            LARGE_PROBE,
+                            settings.failureTimeout().plus(LARGE_PROBE_INTERVAL)),
+                    _ -> {
+                        timeout.cancel();
+                        needsLargeProbe = false;
+                        largeResponseNanos.put(name, loop.getNanos());
+                        result.complete(null);
+                    },
+                    result::completeExceptionally);
+            return result;
         }
 
         private void completeProbe(boolean hasFailed) {
