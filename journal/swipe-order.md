@@ -43,7 +43,15 @@ Exact times start above all times of cluster version 1, so a swipe itself select
 
 ## Costs
 
-COSTS
+Acknowledgements in the simulation, with round trips of 2 to 3 ms, in one run of each. The host was too loaded for a measurement on real processes at 1M events/s.
+
+| p50 / p99, ms | Estimated clock | Proved order |
+|---|---|---|
+| No fault, 600 batches | 2.8 / 7.4 | 2.7 / 7.7 |
+| The 1.5 s after a leader's crash, 200 batches | 4.3 / 7.9 | 4.5 / 32.4 |
+| 60 ms of delay from the other ingest node to one leader, 300 batches | 2.2 / 3.7 | 3.3 / 67.0 |
+
+A history's slot takes 200 bytes instead of 136.
 
 Availability pays in two cases, both of which already fail the batches of one partition:
 

@@ -83,7 +83,10 @@ class SwipeOrderTest {
                 .forEach(node -> node.getProcess().resume());
         Token laterSwipes = like.merge(sendSwipes(scenario, "view 1"));
         Token token = skips.merge(laterSwipes);
-        int latePartition = IntStream.range(0, PARTITION_COUNT).filter(partition -> laterSwipes.getOffset(partition) == 0).findFirst().orElseThrow();
+        int latePartition = IntStream.range(0, PARTITION_COUNT)
+                .filter(partition -> laterSwipes.getOffset(partition) == 0)
+                .findFirst()
+                .orElseThrow();
         assertThat(skips.getOffset(latePartition)).isPositive();
         for (SimulatedNode trainer : scenario.cluster.listNodes(Role.TRAINER)) {
             scenario.network.dropRequests(
