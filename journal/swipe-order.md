@@ -51,7 +51,14 @@ Acknowledgements in the simulation, with round trips of 2 to 3 ms, in one run of
 | The 1.5 s after a leader's crash, 200 batches | 4.3 / 7.9 | 4.5 / 32.4 |
 | 60 ms of delay from the other ingest node to one leader, 300 batches | 2.2 / 3.7 | 3.3 / 67.0 |
 
-A history's slot takes 200 bytes instead of 136.
+A history's slot takes 200 bytes instead of 136. `SkipRecordBenchmark 400000 4 6` ran three times, with both versions side by side on that host:
+
+| | Gaps | Whole times |
+|---|---|---|
+| Nanoseconds per swipe: encode + owner + standby | 573, 713, 631 | 870, 894, 946 |
+| Bytes per user on a trainer, with demotions | 234 | 338 |
+
+That is about 0.26 more cores at 1M swipes/s. The low bits are packed by scalar loops, and no attempt was made to speed those up.
 
 Availability pays in two cases, both of which already fail the batches of one partition:
 

@@ -1,5 +1,6 @@
 package dev.tuvalu.microbenchmarks;
 
+import dev.tuvalu.core.cluster.SwipeTime;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.SwipeKind;
 import dev.tuvalu.core.proto.SkipChanges;
@@ -60,7 +61,7 @@ public final class SkipRecordBenchmark {
             Stream.of(owners, standbys, replicas).forEach(copies -> copies.nanos = 0);
             for (int step = 0; step < ROUND_STEPS; step++) {
                 int shard = step % shardCount;
-                SwipeList swipes = drawSwipes(random, userCount / shardCount, ++version);
+                SwipeList swipes = drawSwipes(random, userCount / shardCount, SwipeTime.encodeExactTime(++version << 20));
                 encodingNanos -= readCpuNanos();
                 SkipChanges changes =
                         encoder.encodeSwipes(owners.stores[shard], swipes, version, SkipRetention.UNLIMITED);
