@@ -12,6 +12,7 @@ import java.time.Duration;
  *
  * @param maxEntryEvents the most events of an entry that has more than one batch
  * @param maxEntryIds the same for IDs
+ * @param partitionHeapBytes the heap divided by the partitions, all of which one node may have to lead
  */
 public record IngestSettings(
         int partitionCount,
@@ -21,9 +22,15 @@ public record IngestSettings(
         long maxPendingBytes,
         Duration requestTimeout,
         int maxEntryEvents,
-        int maxEntryIds) {
+        int maxEntryIds,
+        long partitionHeapBytes) {
     private static final int MAX_ENTRY_EVENTS = 8000;
     private static final int MIN_LARGE_BATCH_EVENTS = 100;
+
+    private static final long MAX_WINDOW_BYTES = 16 << 20;
+    private static final long MAX_SUMMARY_BYTES = 4 << 20;
+    private static final int HEAP_PER_WINDOWS = 8;
+    private static final int HEAP_PER_SUMMARIES = 16;
 
     static IngestSettings fromConfig(Config config, Schema schema) {
         int partitionCount = schema.partitionCount();
@@ -35,7 +42,18 @@ public record IngestSettings(
                 readSize(config, "ingest.max_pending"),
                 readDuration(config, "ingest.request_timeout"),
                 Math.min(MAX_ENTRY_EVENTS, RequestLimits.fromSchema(schema).maxEvents()),
-                RequestLimits.fromSchema(schema).maxIds());
+                RequestLimits.fromSchema(schema).maxIds(),
+                Runtime.getRuntime().maxMemory() / partitionCount);
+    }
+
+    /** Returns the size of a partition's latest entries that its leader keeps for the worker. */
+    public long getWindowBytes() {
+        return Math.min(MAX_WINDOW_BYTES, partitionHeapBytes / HEAP_PER_WINDOWS);
+    }
+
+    /** Returns the size of the summaries of a partition's latest entries that are kept for standbys. */
+    public long getSummaryBytes() {
+        return Math.min(MAX_SUMMARY_BYTES, partitionHeapBytes / HEAP_PER_SUMMARIES);
     }
 
     /** Separate from the record, because the value in effect can change while the node runs. */

@@ -46,14 +46,13 @@ public record CommittedState(
      */
     static final int MAX_STANDBY_LAG_ENTRIES = Log.PADDING_ENTRY_COUNT / 10;
 
-    private static final long MAX_SUMMARY_BYTES = 4 << 20;
-
     /** Restores the state at the header's offset, except for the segments of the fingerprint set. */
     static CommittedState restoreHeader(
             PartitionContext context, PartitionHeader header, EntryWindow<ByteString> window) {
         var backlog = new Backlog(context.settings().maxPartitionBacklogBytes(), header);
         window.reset(backlog.getEnd().getOffset());
-        var summaries = new EntryWindow<>(MAX_SUMMARY_BYTES, MAX_STANDBY_LAG_ENTRIES, EntrySummary::getSerializedSize);
+        var summaries = new EntryWindow<>(
+                context.settings().getSummaryBytes(), MAX_STANDBY_LAG_ENTRIES, EntrySummary::getSerializedSize);
         summaries.reset(backlog.getEnd().getOffset());
         return new CommittedState(
                 new FingerprintIndex(context.loop(), context.deadlines()::getFingerprintRetention, header),

@@ -12,7 +12,6 @@ import java.util.List;
  * soon as its append begins, so that the worker pulls and computes during the commit. Confined to the partition's loop.
  */
 final class EventServer {
-    private static final long WINDOW_BYTES = 16 << 20;
     private static final int WINDOW_ENTRIES = 8192;
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
@@ -28,10 +27,14 @@ final class EventServer {
             this.stream = stream;
             this.nextOffset = fromOffset;
         }
+
+        private int getMaxMessageBytes() {
+            return (int) Math.min(MAX_MESSAGE_BYTES, creditBytes);
+        }
     }
 
     private final PartitionContext context;
-    private final EntryWindow<ByteString> window = new EntryWindow<>(WINDOW_BYTES, WINDOW_ENTRIES, ByteString::size);
+    private final EntryWindow<ByteString> window;
 
     /** The entries from the window's end whose appends are in flight. */
     private final List<ByteString> provisionalEntries = new ArrayList<>();
@@ -43,6 +46,7 @@ final class EventServer {
 
     EventServer(PartitionContext context) {
         this.context = context;
+        this.window = new EntryWindow<>(context.settings().getWindowBytes(), WINDOW_ENTRIES, ByteString::size);
     }
 
     /** Returns the window, every offset below whose end must be committed. */
@@ -99,7 +103,7 @@ final class EventServer {
             long offset = subscriber.nextOffset;
             long provisionalIndex = offset - window.getEndOffset();
             if (offset >= window.getStartOffset() && provisionalIndex < 0) {
-                sendMessage(subscriber, window.readEntries(offset, MAX_MESSAGE_BYTES));
+                sendMessage(subscriber, window.readEntries(offset, subscriber.getMaxMessageBytes()));
             } else if (offset < getCommittedOffset()) {
                 readLog(subscriber);
             } else if (provisionalIndex < provisionalEntries.size()) {
@@ -117,7 +121,9 @@ final class EventServer {
         subscriber.readingLog = true;
         context.loop()
                 .onComplete(
-                        context.eventLog().readEntries(subscriber.nextOffset, getCommittedOffset(), MAX_MESSAGE_BYTES),
+                        context.eventLog()
+                                .readEntries(
+                                        subscriber.nextOffset, getCommittedOffset(), subscriber.getMaxMessageBytes()),
                         entries -> {
                             if (subscribers.contains(subscriber)) {
                                 subscriber.readingLog = false;
