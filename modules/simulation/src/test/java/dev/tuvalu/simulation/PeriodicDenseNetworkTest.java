@@ -11,6 +11,7 @@ import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.simulation.history.ShardHistory;
 import java.util.ArrayList;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PeriodicDenseNetworkTest {
@@ -52,11 +53,12 @@ class PeriodicDenseNetworkTest {
 
     @Test
     void trainsDeferredGradientsOnceAfterAllTrainersCrash() {
-        Token token = scenario.sendBatch(1, 2, 3);
-        scenario.cluster.runUntil(
-                "the batch is deferred",
-                () -> denseShard.isTokenCoveredOrDeferred(token, denseShard.getHead()),
-                Scenario.TIMEOUT);
+        // A few steps have a network, and defer nothing.
+        Token token = Stream.generate(this::sendBatchToDenseShard)
+                .limit(10)
+                .filter(candidate -> !denseShard.isTokenCovered(candidate, denseShard.getHead()))
+                .findFirst()
+                .orElseThrow();
         scenario.crashNodes(Role.TRAINER);
         assertThat(denseShard.isTokenCovered(token, denseShard.getHead())).isFalse();
 
@@ -64,5 +66,14 @@ class PeriodicDenseNetworkTest {
 
         scenario.verifyConvergence();
         assertThat(history.isTrained(token)).isTrue();
+    }
+
+    private Token sendBatchToDenseShard() {
+        Token token = scenario.sendBatch(1, 2, 3);
+        scenario.cluster.runUntil(
+                "the batch is trained or deferred",
+                () -> denseShard.isTokenCoveredOrDeferred(token, denseShard.getHead()),
+                Scenario.TIMEOUT);
+        return token;
     }
 }
