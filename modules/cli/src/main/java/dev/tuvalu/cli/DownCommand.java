@@ -1,5 +1,6 @@
 package dev.tuvalu.cli;
 
+import dev.tuvalu.cli.local.StopResult;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -12,7 +13,9 @@ final class DownCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
-        getOutput().printf("Stopped %d nodes.%n", directory.openCluster().stopCluster());
+        StopResult result = directory.openCluster().stopCluster();
+        result.checkNoneKilled();
+        getOutput().printf("Stopped %d nodes.%n", result.nodeCount());
         return ExitCode.OK;
     }
 }

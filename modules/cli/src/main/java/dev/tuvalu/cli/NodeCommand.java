@@ -8,13 +8,13 @@ import com.typesafe.config.ConfigException;
 import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigValueFactory;
 import dev.tuvalu.cli.local.NodeRole;
+import dev.tuvalu.cli.local.StopResult;
 import dev.tuvalu.core.runtime.FatalErrors;
 import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.core.security.TlsSettings;
 import dev.tuvalu.node.Configuration;
 import dev.tuvalu.node.NodeRuntime;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +27,6 @@ import picocli.CommandLine.Option;
 
 @Command(name = "node", description = "Runs one node in the foreground. Flags override the configuration.")
 final class NodeCommand extends Subcommand {
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
-
     @Mixin
     private final ConfigOptions configOptions = new ConfigOptions();
 
@@ -122,7 +120,7 @@ final class NodeCommand extends Subcommand {
         }
     }
 
-    /** Waits at most {@code STOP_TIMEOUT}, which is safe because a node must survive a crash at any point. */
+    /** Waits at most {@link StopResult#STOP_TIMEOUT}, which is safe because a node must survive a crash at any point. */
     private static void stopNode(AutoCloseable node) {
         Thread closer = Thread.ofPlatform().daemon().name("closer").start(() -> {
             try {
@@ -131,7 +129,7 @@ final class NodeCommand extends Subcommand {
                 LoggerFactory.getLogger(NodeCommand.class).warn("The node did not stop cleanly", e);
             }
         });
-        Uninterruptibles.joinUninterruptibly(closer, STOP_TIMEOUT);
+        Uninterruptibles.joinUninterruptibly(closer, StopResult.STOP_TIMEOUT);
     }
 
     private static void handleUncaughtException(Thread thread, Throwable error) {

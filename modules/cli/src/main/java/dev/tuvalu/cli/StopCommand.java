@@ -16,7 +16,7 @@ final class StopCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
-        directory.openCluster().stopNode(name);
+        directory.openCluster().stopNode(name).checkNoneKilled();
         getOutput().printf("%s has stopped.%n", name);
         return ExitCode.OK;
     }

@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A cluster whose nodes are detached processes on this machine. Every method reads the directory afresh. */
 public final class LocalCluster {
@@ -127,24 +129,25 @@ public final class LocalCluster {
     }
 
     /** Stops a node, even a paused one, and returns when its process has exited. */
-    public void stopNode(String name) throws IOException {
-        Processes.stopNodes(List.of(getNode(name)));
+    public StopResult stopNode(String name) throws IOException {
+        return stopInOrder(List.of(getNode(name)));
     }
 
-    /** Stops every node and keeps the data. Returns the number of nodes that were running. */
-    public int stopCluster() throws IOException {
-        return directory.runLocked(() -> {
-            List<LocalNode> nodes =
-                    listNodes().stream().filter(LocalNode::isRunning).toList();
-            // A node stops promptly only while those that it depends on still respond.
-            Processes.stopNodes(
-                    nodes.stream().filter(node -> node.url() != null).toList());
-            Processes.stopNodes(nodes.stream()
-                    .filter(node -> node.hasRole(NodeRole.STORAGE))
-                    .toList());
-            Processes.stopNodes(nodes);
-            return nodes.size();
-        });
+    /** Stops every node and keeps the data. */
+    public StopResult stopCluster() throws IOException {
+        return directory.runLocked(() -> stopInOrder(listNodes()));
+    }
+
+    /** A node stops promptly only while those that it depends on still respond. */
+    private static StopResult stopInOrder(List<LocalNode> nodes) throws IOException {
+        List<LocalNode> running = nodes.stream().filter(LocalNode::isRunning).toList();
+        List<String> killedNames = new ArrayList<>();
+        for (Predicate<LocalNode> isDue : List.<Predicate<LocalNode>>of(
+                node -> node.url() != null, node -> node.hasRole(NodeRole.STORAGE), _ -> true)) {
+            killedNames.addAll(
+                    Processes.stopNodes(running.stream().filter(isDue).toList(), StopResult.STOP_TIMEOUT));
+        }
+        return new StopResult(running.size(), killedNames);
     }
 
     /** Returns when the cluster works with all of its nodes; fails as soon as one is not running. */

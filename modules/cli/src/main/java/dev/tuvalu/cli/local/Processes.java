@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,7 +20,6 @@ final class Processes {
         EXITED
     }
 
-    private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
 
     /** Indexes among the fields of {@code /proc/PID/stat} that follow the program name. */
@@ -58,12 +58,28 @@ final class Processes {
         }
     }
 
-    /** Sends SIGTERM, and SIGKILL to a process that is paused or does not exit in time. */
-    static void stopNodes(List<LocalNode> nodes) throws IOException {
-        nodes.forEach(node -> signalNode(node, node.isPaused()));
-        if (awaitExit(nodes, TERMINATION_TIMEOUT)) {
-            return;
+    /** Sends SIGTERM, and SIGKILL to a process that still runs after {@code timeout}. Returns the names of the latter. */
+    static List<String> stopNodes(List<LocalNode> nodes, Duration timeout) throws IOException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (LocalNode node : nodes) {
+            signalNode(node, /* kill= */ false);
+            if (node.isPaused()) {
+                // The JDK cannot send SIGCONT, and minimal systems have kill only as a builtin of the shell.
+                new ProcessBuilder("sh", "-c", "kill -CONT " + node.pid())
+                        .start()
+                        .onExit()
+                        .join();
+            }
         }
+        // A node abandons its own stop after the same timeout, so an exit counts only if it was seen before the
+        // deadline.
+        List<LocalNode> remaining = new ArrayList<>(nodes);
+        Polling.waitUntil(
+                () -> {
+                    remaining.removeIf(node -> !node.isRunning() && System.nanoTime() - deadlineNanos < 0);
+                    return remaining.isEmpty();
+                },
+                timeout);
         nodes.forEach(node -> signalNode(node, true));
         if (!awaitExit(nodes, KILL_TIMEOUT)) {
             throw new IOException("Still running %d s after SIGKILL: %s"
@@ -74,6 +90,7 @@ final class Processes {
                                     .map(LocalNode::name)
                                     .toList()));
         }
+        return remaining.stream().map(LocalNode::name).toList();
     }
 
     /** Returns whether every node's process has exited within {@code timeout}. */

@@ -93,7 +93,8 @@ class DirectoryCopiesTest {
                     .hasMessageContainingAll("its path was " + original.root(), "tuvalu down");
 
             assertThat(readSecurity(renamed).readClusterSecret()).isEqualTo(secret);
-            assertThat(LocalCluster.openCluster(renamed.root()).stopCluster()).isOne();
+            assertThat(LocalCluster.openCluster(renamed.root()).stopCluster().nodeCount())
+                    .isOne();
             assertThat(node.isRunning()).isFalse();
             DirectoryCopies.isolateCopy(renamed);
         } finally {
