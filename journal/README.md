@@ -16,6 +16,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Counting complete copies](complete-copies.md)
 - [Torn writes, copied disks and real losses](recovery.md)
 - [Full disks](full-disk.md)
+- [A failed write ends the node's run](failed-writes.md)
 - [Slow appends on a shared disk, and the cost of ingest](append-tails.md)
 - [Slow storage nodes and coordinators](slow-storage.md)
 

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** A coordinator or storage node as a child process, with the faults that tests apply to it. */
@@ -29,6 +30,7 @@ final class NodeProcess {
             "--add-opens=java.base/java.io=ALL-UNNAMED");
 
     private final Path dataDirectory;
+    private Map<String, String> environment = Map.of();
     private Config config;
     private Process process;
     private int startCount;
@@ -59,6 +61,11 @@ final class NodeProcess {
         config = config.withValue("node.zone", ConfigValueFactory.fromAnyRef(zone));
     }
 
+    /** Applies from the next start. */
+    void setEnvironment(Map<String, String> environment) {
+        this.environment = environment;
+    }
+
     /** Each override is one line of configuration, for this start only. */
     NodeProcess start(String... overrides) throws IOException {
         startCount++;
@@ -71,6 +78,7 @@ final class NodeProcess {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString());
         builder.command().addAll(JVM_FLAGS);
         builder.command().addAll(List.of(NodeMain.class.getName(), configFile.toString()));
+        builder.environment().putAll(environment);
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         process = builder.redirectErrorStream(true)
                 .redirectOutput(getLogFile().toFile())

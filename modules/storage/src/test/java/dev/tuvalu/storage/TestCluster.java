@@ -10,6 +10,7 @@ import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.storage.bookkeeper.BookKeeperConfigurations;
 import dev.tuvalu.storage.bookkeeper.BookieAuthentication;
+import dev.tuvalu.storage.bookkeeper.MachineAwarePlacement;
 import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.storage.zookeeper.FailoverZooKeeper;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.EnsemblePlacementPolicy;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.zookeeper.ZooKeeper;
@@ -176,18 +178,24 @@ final class TestCluster implements AutoCloseable {
     /** Returns a plain BookKeeper client, to examine the state below the stores. */
     private BookKeeper getInspector() throws Exception {
         if (inspector == null) {
-            StorageSettings settings = StorageSettings.fromConfig(getConfig());
-            ZooKeeper zooKeeper = FailoverZooKeeper.open(settings);
-            clients.add(zooKeeper);
-            waitUntil(() -> zooKeeper.exists("/", false));
-            var configuration = BookKeeperConfigurations.createClientConfiguration(settings);
-            configuration.setProperty(
-                    BookieAuthentication.INSTANCE_ID_PROPERTY,
-                    new String(zooKeeper.getData(settings.ledgerRoot() + "/INSTANCEID", false, null), UTF_8));
-            inspector = new BookKeeper(configuration, zooKeeper);
-            clients.add(inspector);
+            inspector = connectBookKeeper(MachineAwarePlacement.class);
         }
         return inspector;
+    }
+
+    BookKeeper connectBookKeeper(Class<? extends EnsemblePlacementPolicy> placement) throws Exception {
+        StorageSettings settings = StorageSettings.fromConfig(getConfig());
+        ZooKeeper zooKeeper = FailoverZooKeeper.open(settings);
+        clients.add(zooKeeper);
+        waitUntil(() -> zooKeeper.exists("/", false));
+        var configuration = BookKeeperConfigurations.createClientConfiguration(settings);
+        configuration.setEnsemblePlacementPolicy(placement);
+        configuration.setProperty(
+                BookieAuthentication.INSTANCE_ID_PROPERTY,
+                new String(zooKeeper.getData(settings.ledgerRoot() + "/INSTANCEID", false, null), UTF_8));
+        var client = new BookKeeper(configuration, zooKeeper);
+        clients.add(client);
+        return client;
     }
 
     /** A new auditor ignores {@code storage.repair_delay}, so a long delay does not keep auto-recovery from acting. */
