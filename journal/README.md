@@ -44,6 +44,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Event weights](event-weights.md)
 - [Amounts, late labels and ranking](labels.md)
 - [Three skips as replicated records](skip-records.md)
+- [The order of swipes without a trusted clock](swipe-order.md)
 - [Three skips of a category](skip-runs.md)
 
 ## Tables and capacity
