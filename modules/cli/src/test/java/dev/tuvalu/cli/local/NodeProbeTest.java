@@ -11,7 +11,6 @@ import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.storage.bookkeeper.BookieMaintenance;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +39,7 @@ class NodeProbeTest {
             })
     void listeningStorageNodeIsReadyOnlyIfItsProbeSucceedsOrItIsReadOnly(int status, String body, boolean isReady)
             throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(NodeSlot.HOST, 0), /* backlog= */ 0);
+        HttpServer server = HttpServer.create(NodeSlot.toSocketAddress(0), /* backlog= */ 0);
         server.createContext("/readyz", exchange -> {
             try (exchange) {
                 exchange.sendResponseHeaders(status, body.length());
