@@ -60,3 +60,23 @@ once the original's consumer had passed it. The index then had a floor above the
 | A random ID per span, and a new span after each update of the source | Chosen. A repair changes the incarnation, so it needs no further mark |
 
 `SharedDeadLetterTopicTest.trainsEachRecordOnceAfterARewindOfTheOriginal` covers both failures.
+
+## Runs, and spans that outlive a lowered offset
+
+Model testers found that [first copies were dropped](bugs/dead-letters-below-the-floor.md) whenever a partition's dead letters did not ascend: after a backfill, or in a topic that was created again with older timestamps.
+The options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| The topic's ID in the origin | It leaves the backfill, and a truncation under event times. |
+| Ranges of offsets instead of one floor | A skipped range between two dead letters lies inside a range. |
+| A floor per span | A repair starts a span and rejects the lost records again, which would train them twice. Each restart of the coordinators would also add an origin per partition. |
+| **A floor per run** | Chosen. A run is the spans between two updates of the source, so it is exactly a sequence that ascends. |
+
+Dead letters of earlier releases have the run 0, and keep their floor, so no state is migrated.
+
+`sources --set` to a lower offset cleared the spans, and the next span then claimed all later offsets, also those that were skipped afterwards. The state now keeps the spans beyond the lowered offset. Reading an offset
+replaces its span, and passing it without a record attaches the old one again. A restore has no such spans, so the dead letters that it has undone stay undone.
+While the source is still below a dead letter, nobody knows whether its original will be read again. The consumer then fails and says so; it used to skip the record.
+
+Two limits stay, because the state is bounded: equal corrections that are over 4,096 records apart, and copies that release 0.2.0 spread over several partitions.

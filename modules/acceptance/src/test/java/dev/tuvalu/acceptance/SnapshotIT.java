@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -212,10 +213,14 @@ class SnapshotIT {
     void killedRestoreIsReportedAndPreventsSnapshotsUntilAnotherFinishes() throws Exception {
         // The pipe has one writer, so the restore verifies that file, begins, and then blocks at its second read.
         Path blockingCopy = directory.resolve("blocking-copy");
-        String script = "cp -r $0 $1 && rm $1/$2 && mkfifo $1/$2 && { cat $0/$2 >$1/$2 & } >/dev/null 2>&1";
+        String script = "cp -r $0 $1 && rm $1/$2 && mkfifo $1/$2";
         CommandResult.runProcess(new ProcessBuilder(
                         "sh", "-c", script, snapshot.toString(), blockingCopy.toString(), "shard-0.bin"))
                 .assertSuccess();
+        byte[] content = Files.readAllBytes(snapshot.resolve("shard-0.bin"));
+        Thread.ofPlatform()
+                .daemon()
+                .start(() -> Uncheck.get(() -> Files.write(blockingCopy.resolve("shard-0.bin"), content)));
         Process restore = CommandResult.prepareTuvalu("restore", blockingCopy, "--dir", directory.resolve("cluster"))
                 .start();
         try (NodeClient trainer = cluster.connectNode("trainer-0")) {

@@ -184,7 +184,7 @@ final class ConsumeCommand extends Subcommand {
         if (counts.foreignCount() > 0) {
             getOutput()
                     .printf(
-                            "%d dead letters were skipped, because they belong to another cluster.%n",
+                            "%d dead letters were skipped, because they belong to another cluster, or a rewind has replaced them.%n",
                             counts.foreignCount());
         }
     }

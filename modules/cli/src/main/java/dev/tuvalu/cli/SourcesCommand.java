@@ -9,6 +9,7 @@ import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.client.TuvaluClient;
+import dev.tuvalu.kafka.ConsumerStates;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,8 +63,10 @@ final class SourcesCommand extends Subcommand {
                         "The cluster has no source \"%s\"",
                         name));
                 update.getSourcesBuilderList()
-                        .forEach(source ->
-                                keepProgress(source, sources.get(SourceNames.getFingerprint(source.getName()))));
+                        .forEach(source -> keepProgress(
+                                source,
+                                sources.get(SourceNames.getFingerprint(source.getName())),
+                                client.getTopology().getClusterVersion()));
                 client.updateSources(update.build()).join();
             }
             for (Source source : client.listSources().join().getSourcesList()) {
@@ -78,16 +81,14 @@ final class SourcesCommand extends Subcommand {
     }
 
     /** The records from the new offset on are validated again, and a rewind of a dead-letter topic trains its records again. */
-    private static void keepProgress(Source.Builder source, @Nullable Source stored) {
+    private static void keepProgress(Source.Builder source, @Nullable Source stored, int clusterVersion) {
         if (stored == null) {
             return;
         }
         stored.getRejectedRecordsList().stream()
                 .filter(record -> record.getOffset() < source.getOffset())
                 .forEach(source::addRejectedRecords);
-        if (source.getOffset() >= stored.getOffset()) {
-            source.setState(stored.getState());
-        }
+        source.setState(ConsumerStates.moveOffset(stored, source.getOffset(), clusterVersion));
     }
 
     private UpdateSourcesRequest.Builder createUpdate() {

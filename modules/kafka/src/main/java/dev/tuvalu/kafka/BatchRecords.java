@@ -31,6 +31,7 @@ record BatchRecords(
     static BatchRecords classifyRecords(
             Source stored,
             List<ConsumerRecord<byte[], byte[]>> records,
+            long endOffset,
             ClusterIncarnation incarnation,
             DeadLetterFilter filter) {
         ConsumerState storedState = ConsumerStates.parseState(stored.getState());
@@ -62,7 +63,8 @@ record BatchRecords(
                 candidates.add(record);
             }
         }
-        ConsumerState state = ConsumerStates.addSpan(storedState, stored, incarnation);
+        ConsumerState state =
+                ConsumerStates.advanceSpans(storedState, stored, endOffset, !records.isEmpty(), incarnation);
         if (index != null) {
             state = state.toBuilder()
                     .clearOrigins()

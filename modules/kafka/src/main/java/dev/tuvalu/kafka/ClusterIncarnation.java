@@ -4,9 +4,9 @@ import com.google.common.hash.Hashing;
 import dev.tuvalu.api.v1.Topology;
 
 /** Distinguishes a cluster from its copies, which have its ID. {@code incarnation} also changes with a restart of the coordinators. */
-record ClusterIncarnation(String clusterId, String incarnation) {
+record ClusterIncarnation(String clusterId, String incarnation, int clusterVersion) {
     static ClusterIncarnation fromTopology(Topology topology) {
-        return new ClusterIncarnation(topology.getClusterId(), topology.getIncarnation());
+        return new ClusterIncarnation(topology.getClusterId(), topology.getIncarnation(), topology.getClusterVersion());
     }
 
     String formatName() {

@@ -39,6 +39,10 @@ record ConsumedTopic(
         return Integer.parseInt(Splitter.on('/').splitToList(sourceName).get(2));
     }
 
+    static boolean isKafkaSource(String sourceName) {
+        return sourceName.matches("(?s)kafka/[^/]+/\\d+/.*");
+    }
+
     static boolean isSourceOfGroup(String sourceName, String group) {
         List<String> parts = Splitter.on('/').limit(4).splitToList(sourceName);
         return parts.size() == 4

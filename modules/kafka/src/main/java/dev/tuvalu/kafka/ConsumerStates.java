@@ -7,7 +7,10 @@ import dev.tuvalu.kafka.proto.ConsumerState;
 import dev.tuvalu.kafka.proto.ConsumerState.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.KafkaException;
 
@@ -15,10 +18,14 @@ import org.apache.kafka.common.KafkaException;
  * Parses a source's state, and maintains its spans. A snapshot or a copy of the cluster has the spans until its own time, so they
  * tell which decisions of other clusters this one has inherited.
  */
-final class ConsumerStates {
-    static final int FORMAT_VERSION = 1;
+public final class ConsumerStates {
+    static final int FORMAT_VERSION = 2;
+
+    /** Permits format version 2. */
+    static final int MIN_CLUSTER_VERSION = 2;
+
     static final int MAX_SPAN_COUNT = 64;
-    static final int MAX_SPANS_BYTES = MAX_SPAN_COUNT * 40;
+    static final int MAX_SPANS_BYTES = 2 * MAX_SPAN_COUNT * 48;
 
     private ConsumerStates() {}
 
@@ -36,24 +43,50 @@ final class ConsumerStates {
     }
 
     /**
-     * Returns {@code state} for the next batch of {@code source}. After a rewind that batch starts a span with a new ID, so a dead
-     * letter that was beyond the source's offset never matches a span again.
+     * Returns the state with which {@code source} continues at {@code offset}. The spans keep telling which dead letters belong to
+     * offsets that are not read again. A lower offset of a dead-letter topic trains its records again.
      */
-    static ConsumerState addSpan(ConsumerState state, Source source, ClusterIncarnation incarnation) {
+    public static ByteString moveOffset(Source source, long offset, int clusterVersion) {
+        boolean isLower = offset < source.getOffset();
+        if (!ConsumedTopic.isKafkaSource(source.getName()) || clusterVersion < MIN_CLUSTER_VERSION) {
+            return isLower ? ByteString.EMPTY : source.getState();
+        }
+        ConsumerState.Builder state = parseState(source.getState()).toBuilder();
+        return moveSpans(isLower ? state.clearOrigins() : state, source.getOffset(), offset)
+                .toByteString();
+    }
+
+    /**
+     * Returns {@code state} after a batch of {@code source} that ends at {@code endOffset}. After a rewind that batch starts a span with
+     * a new ID, so a dead letter whose original is read again never matches a span again.
+     */
+    static ConsumerState advanceSpans(
+            ConsumerState state, Source source, long endOffset, boolean hasRecords, ClusterIncarnation incarnation) {
+        if (endOffset == source.getOffset()) {
+            // The cluster saves every such batch, so those of several consumers would replace each other's spans.
+            return state;
+        }
+        if (!hasRecords && state.getRewoundSpansCount() > 0) {
+            return moveSpans(state.toBuilder(), source.getOffset(), endOffset);
+        }
         List<Span> spans = new ArrayList<>(state.getSpansList());
-        long hash = incarnation.computeHash();
-        if (spans.isEmpty() || spans.getLast().getIncarnationHash() != hash || source.getIsStateUpdated()) {
+        Span last = spans.isEmpty() ? Span.getDefaultInstance() : spans.getLast();
+        boolean hasRuns = incarnation.clusterVersion() >= MIN_CLUSTER_VERSION;
+        // A span that a move has attached has no incarnation.
+        boolean startsRun =
+                source.getIsStateUpdated() || last.getIncarnationHash() == 0 || (hasRuns && last.getRunId() == 0);
+        if (startsRun || last.getIncarnationHash() != incarnation.computeHash()) {
             spans.removeIf(span -> span.getStartOffset() >= source.getOffset());
-            spans.add(Span.newBuilder()
-                    .setStartOffset(source.getOffset())
-                    .setIncarnationHash(hash)
-                    .setId(ThreadLocalRandom.current().nextLong())
+            Span.Builder span = createSpan(source.getOffset()).setIncarnationHash(incarnation.computeHash());
+            spans.add(span.setRunId(!startsRun ? last.getRunId() : hasRuns ? span.getId() : 0)
                     .build());
         }
-        return state.toBuilder()
-                .setFormatVersion(FORMAT_VERSION)
-                .clearSpans()
-                .addAllSpans(spans.subList(Math.max(0, spans.size() - MAX_SPAN_COUNT), spans.size()))
+        ConsumerState.Builder advanced = state.toBuilder().clearSpans().addAllSpans(selectLatestSpans(spans));
+        if (state.getRewoundSpansCount() > 0
+                && state.getRewoundSpansList().getLast().getStartOffset() <= endOffset) {
+            advanced.clearRewoundSpans();
+        }
+        return advanced.setFormatVersion(Math.max(state.getFormatVersion(), hasRuns ? FORMAT_VERSION : 1))
                 .build();
     }
 
@@ -61,11 +94,58 @@ final class ConsumerStates {
         return parseState(source.getState()).getSpansList();
     }
 
-    /** Returns the ID of the span that has {@code offset}, in hexadecimal. Requires an offset below the source's. */
-    static Optional<String> findSpanId(List<Span> spans, long offset) {
+    /** Returns the span that has {@code offset}, unless that is unknown. */
+    static Optional<Span> findSpan(List<Span> spans, long offset) {
         return spans.reversed().stream()
                 .filter(span -> span.getStartOffset() <= offset)
                 .findFirst()
-                .map(span -> Long.toHexString(span.getId()));
+                .filter(span -> span.getId() != 0);
+    }
+
+    static String formatId(long id) {
+        return Long.toHexString(id);
+    }
+
+    /** Divides all known spans at {@code offset}. Those that were never read get a span that matches no dead letter. */
+    private static ConsumerState moveSpans(ConsumerState.Builder state, long previousOffset, long offset) {
+        NavigableMap<Long, Span> spans = new TreeMap<>(Map.of(0L, Span.getDefaultInstance()));
+        state.getSpansList().forEach(span -> spans.put(span.getStartOffset(), span));
+        spans.tailMap(previousOffset).clear();
+        selectSpansFrom(state.getRewoundSpansList(), previousOffset)
+                .forEach(span -> spans.put(span.getStartOffset(), span));
+        spans.putIfAbsent(previousOffset, createSpan(previousOffset).build());
+        List<Span> all = List.copyOf(spans.values());
+        return state.setFormatVersion(FORMAT_VERSION)
+                .clearSpans()
+                .addAllSpans(selectLatestSpans(List.copyOf(spans.headMap(offset).values())))
+                .clearRewoundSpans()
+                .addAllRewoundSpans(
+                        spans.lastKey() > offset ? selectLatestSpans(selectSpansFrom(all, offset)) : List.of())
+                .build();
+    }
+
+    /** Returns the parts of {@code spans} from {@code offset} on, without their incarnations, so that no batch continues one. */
+    private static List<Span> selectSpansFrom(List<Span> spans, long offset) {
+        Map<Long, Span> selected = new TreeMap<>();
+        for (Span span : spans) {
+            long startOffset = Math.max(offset, span.getStartOffset());
+            selected.put(
+                    startOffset,
+                    span.toBuilder()
+                            .setStartOffset(startOffset)
+                            .clearIncarnationHash()
+                            .build());
+        }
+        return List.copyOf(selected.values());
+    }
+
+    private static List<Span> selectLatestSpans(List<Span> spans) {
+        return spans.subList(Math.max(0, spans.size() - MAX_SPAN_COUNT), spans.size());
+    }
+
+    private static Span.Builder createSpan(long startOffset) {
+        return Span.newBuilder()
+                .setStartOffset(startOffset)
+                .setId(ThreadLocalRandom.current().nextLong() | 1);
     }
 }

@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
+import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.kafka.proto.ConsumerState;
 import dev.tuvalu.kafka.proto.ConsumerState.Span;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.KafkaException;
 
 /**
  * Recognizes the dead letters of other clusters in a shared topic. This cluster has trained their originals, will read them, or has
@@ -22,7 +25,7 @@ final class DeadLetterFilter {
     private final String clusterId;
     private final Supplier<ClusterOffsets> getOffsets;
     private final Supplier<Set<String>> getSourceNames;
-    private final Map<String, List<Span>> spansBySource = new HashMap<>();
+    private final Map<String, ConsumerState> statesBySource = new HashMap<>();
     private final Map<String, Boolean> isOwnByGroup = new HashMap<>();
 
     DeadLetterFilter(String clusterId, Supplier<ClusterOffsets> fetchOffsets) {
@@ -46,15 +49,31 @@ final class DeadLetterFilter {
             return !isOwnGroup(group) || !isOwnGroup(id.origin().group());
         }
         Source source = getOffsets.get().getSource(sourceName);
-        if (!source.getName().isEmpty() && offset >= source.getOffset()) {
-            return true;
+        ConsumerState state =
+                statesBySource.computeIfAbsent(sourceName, _ -> ConsumerStates.parseState(source.getState()));
+        if (source.getName().isEmpty() || offset < source.getOffset()) {
+            return !isOwn(record, state.getSpansList(), offset);
         }
-        String spanId = DeadLetterId.readLastHeader(record, DeadLetterId.SPAN_HEADER);
-        return !ConsumerStates.findSpanId(
-                        spansBySource.computeIfAbsent(sourceName, _ -> ConsumerStates.listSpans(source)), offset)
-                .map(spanId::equals)
+        if (state.getRewoundSpansCount() > 0 && isOwn(record, state.getRewoundSpansList(), offset)) {
+            throw new KafkaException(
+                    "Offset %d of %s-%d is the dead letter of offset %d of the source %s, which was set back to %d. It must be trained only if that record is not read again; first consume or skip that source past it"
+                            .formatted(
+                                    record.offset(),
+                                    record.topic(),
+                                    record.partition(),
+                                    offset,
+                                    ErrorMessages.quoteValue(sourceName),
+                                    source.getOffset()));
+        }
+        return true;
+    }
+
+    private boolean isOwn(ConsumerRecord<byte[], byte[]> record, List<Span> spans, long offset) {
+        return ConsumerStates.findSpan(spans, offset)
+                .map(span -> ConsumerStates.formatId(span.getId())
+                        .equals(DeadLetterId.readLastHeader(record, DeadLetterId.SPAN_HEADER)))
                 .orElseGet(() -> clusterId.equals(DeadLetterId.readLastHeader(record, DeadLetterId.CLUSTER_HEADER))
-                        && isOwnGroup(group));
+                        && isOwnGroup(DeadLetterId.readLastHeader(record, DeadLetterId.GROUP_HEADER)));
     }
 
     /** A placeholder may be a source of any group. */

@@ -7,9 +7,11 @@ import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity of a dead letter, which all of its copies share.
@@ -25,6 +27,11 @@ record DeadLetterId(Origin origin, long offset, long version) {
     static final String SOURCE_HEADER = "tuvalu.source";
     static final String CLUSTER_HEADER = "tuvalu.cluster";
     static final String SPAN_HEADER = "tuvalu.span";
+    static final String RUN_HEADER = "tuvalu.run";
+
+    /** That of the copy's value, so that a correction with the same headers is no copy. */
+    static final String CHECKSUM_HEADER = "tuvalu.checksum";
+
     static final String DESTINATION_HEADER = "tuvalu.dead_letter_topic";
 
     /** The copy's own timestamp is new, because retention would delete a copy with an old one early. */
@@ -37,8 +44,9 @@ record DeadLetterId(Origin origin, long offset, long version) {
      *
      * @param group empty for an unordered origin
      * @param depth counts the {@link DeadLetterWriter}s between that partition and the consumed one; 0 if another producer follows them
+     * @param runId the run of that partition's source, within which first copies are in order; 0 if it has none or is unordered
      */
-    record Origin(String topic, int partition, String group, int depth) {
+    record Origin(String topic, int partition, String group, int depth, long runId) {
         boolean isOrdered() {
             return depth > 0;
         }
@@ -68,13 +76,22 @@ record DeadLetterId(Origin origin, long offset, long version) {
         }
         // An older release has not named the destination.
         boolean isOrdered = record.topic()
-                .equals(Iterables.getFirst(
-                        listHeadersFromLast(record, DESTINATION_HEADER), topics.getFirst() + DEFAULT_TOPIC_SUFFIX));
+                        .equals(Iterables.getFirst(
+                                listHeadersFromLast(record, DESTINATION_HEADER),
+                                topics.getFirst() + DEFAULT_TOPIC_SUFFIX))
+                && hasWrittenValue(record);
         long timestamp = findOriginalTimestamp(record).orElse(0L);
         List<String> groups = listHeadersFromLast(record, GROUP_HEADER);
         String group = isOrdered && index < groups.size() ? groups.get(index) : "";
+        List<String> runs = listHeadersFromLast(record, RUN_HEADER);
+        Long runId = isOrdered && index < runs.size() ? Longs.tryParse(runs.get(index)) : null;
         return Optional.of(new DeadLetterId(
-                new Origin(topics.get(index), partition, group, isOrdered ? index + 1 : 0),
+                new Origin(
+                        topics.get(index),
+                        partition,
+                        group,
+                        isOrdered ? index + 1 : 0,
+                        Objects.requireNonNullElse(runId, 0L)),
                 offset,
                 isOrdered ? timestamp : RejectedRecords.computeChecksum(timestamp, record.value())));
     }
@@ -90,6 +107,16 @@ record DeadLetterId(Origin origin, long offset, long version) {
     static String readLastHeader(ConsumerRecord<byte[], byte[]> record, String name) {
         Header header = record.headers().lastHeader(name);
         return header == null ? "" : decodeText(header);
+    }
+
+    static String formatChecksum(byte @Nullable [] value) {
+        return Integer.toHexString(RejectedRecords.computeChecksum(0, value));
+    }
+
+    /** An older release has written no checksum. */
+    private static boolean hasWrittenValue(ConsumerRecord<byte[], byte[]> record) {
+        String checksum = readLastHeader(record, CHECKSUM_HEADER);
+        return checksum.isEmpty() || checksum.equals(formatChecksum(record.value()));
     }
 
     private static List<String> listHeadersFromLast(ConsumerRecord<byte[], byte[]> record, String name) {

@@ -65,7 +65,13 @@ final class DeadLetterIndex {
                 window.latest.add(position);
             }
             windows.put(
-                    new Origin(origin.getTopic(), origin.getPartition(), origin.getGroup(), origin.getDepth()), window);
+                    new Origin(
+                            origin.getTopic(),
+                            origin.getPartition(),
+                            origin.getGroup(),
+                            origin.getDepth(),
+                            origin.getRunId()),
+                    window);
         }
     }
 
@@ -103,6 +109,7 @@ final class DeadLetterIndex {
                 .setPartition(origin.partition())
                 .setGroup(origin.group())
                 .setDepth(origin.depth())
+                .setRunId(origin.runId())
                 .setFloorOffset(window.floor.offset())
                 .setFloorVersion(window.floor.version());
         var previous = new Position(0, 0);

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.kafka.proto.ConsumerState.Span;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -87,9 +88,8 @@ final class DeadLetterWriter {
 
     private Future<RecordMetadata> sendRecord(
             ProducerRecord<byte[], byte[]> deadLetter, Rejecter rejecter, InvalidRecord invalid) {
-        String spanId = ConsumerStates.findSpanId(
-                        rejecter.spans(), invalid.original().offset())
-                .orElse("");
+        Optional<Span> span =
+                ConsumerStates.findSpan(rejecter.spans(), invalid.original().offset());
         deadLetter
                 .headers()
                 .add(DeadLetterId.TOPIC_HEADER, encodeText(invalid.original().topic()))
@@ -102,7 +102,15 @@ final class DeadLetterWriter {
                 .add(DeadLetterId.GROUP_HEADER, encodeText(settings.group()))
                 .add(DeadLetterId.SOURCE_HEADER, encodeText(rejecter.sourceName()))
                 .add(DeadLetterId.CLUSTER_HEADER, encodeText(rejecter.clusterId()))
-                .add(DeadLetterId.SPAN_HEADER, encodeText(spanId))
+                .add(
+                        DeadLetterId.SPAN_HEADER,
+                        encodeText(span.map(Span::getId)
+                                .map(ConsumerStates::formatId)
+                                .orElse("")))
+                .add(
+                        DeadLetterId.RUN_HEADER,
+                        encodeText(span.map(Span::getRunId).orElse(0L)))
+                .add(DeadLetterId.CHECKSUM_HEADER, encodeText(DeadLetterId.formatChecksum(deadLetter.value())))
                 .add("tuvalu.error", encodeText(invalid.error()));
         return producer.send(deadLetter);
     }

@@ -1,7 +1,6 @@
 package dev.tuvalu.kafka;
 
 import com.google.common.collect.Lists;
-import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.Topology;
@@ -13,28 +12,18 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The records of a range of offsets.
  *
  * @param request has the events of the records that are neither invalid nor dropped
- * @param droppedCount the records that name, outside a list, an ID that was deleted after them
+ * @param droppedCount the records that {@link DeletionFilter} omits
  */
 record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidRecords, int droppedCount) {
     private static final byte[] EMPTY_VALUE = {};
-    private static final Logger LOGGER = LoggerFactory.getLogger(DecodedRecords.class);
-
-    /** Bounds the log and the memory for records whose keys are data. */
-    private static final int MAX_LOGGED_FIELDS = 100;
-
-    private static final Set<String> loggedFields = ConcurrentHashMap.newKeySet();
 
     interface Decoder {
         DecodedRecords decodeRecords(SourceRange range, List<ConsumerRecord<byte[], byte[]>> records);
@@ -53,7 +42,6 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
         if (!topology.getActionLabelsMap().equals(cachedTopology.getActionLabelsMap())) {
             result = decodeValues(topology, records);
         }
-        result.ignoredFields().forEach(path -> logIgnoredField(path, topology));
         var invalid = new ArrayList<InvalidRecord>();
         var valid = new ArrayList<ConsumerRecord<byte[], byte[]>>(records.size());
         for (int index = 0; index < records.size(); index++) {
@@ -73,7 +61,7 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
                 ? result.events()
                 : decodeValues(topology, retained).events();
         return new DecodedRecords(
-                filter.removeDeletedListIds(events, retained).setSource(range).build(),
+                filter.removeDeletedIds(events, retained).setSource(range).build(),
                 invalid,
                 valid.size() - retained.size());
     }
@@ -82,17 +70,6 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
         return new JsonEventDecoder(topology)
                 .decodeEvents(
                         Lists.transform(records, record -> Objects.requireNonNullElse(record.value(), EMPTY_VALUE)));
-    }
-
-    /** Logs each {@code path} once per process. */
-    private static void logIgnoredField(String path, Topology topology) {
-        String quotedPath = ErrorMessages.quoteValue(path);
-        if (loggedFields.size() < MAX_LOGGED_FIELDS && loggedFields.add(quotedPath)) {
-            LOGGER.warn(
-                    "Ignoring the field {} of records; expected labels.NAME or weights.NAME with a NAME of model.objectives, which is {}",
-                    quotedPath,
-                    Schema.fromTopology(topology).objectives());
-        }
     }
 
     private static void checkDeletionsAreRecorded(DeletionSet deletions, ConsumerRecord<byte[], byte[]> record) {

@@ -88,7 +88,11 @@ final class RecordSink {
             writeUnreportedRecords(stored);
             ClusterIncarnation incarnation = getIncarnation.get();
             BatchRecords batch = BatchRecords.classifyRecords(
-                    stored, records, incarnation, new DeadLetterFilter(incarnation.clusterId(), fetchOffsets));
+                    stored,
+                    records,
+                    decoded.request().getSource().getEndOffset(),
+                    incarnation,
+                    new DeadLetterFilter(incarnation.clusterId(), fetchOffsets));
             return saveWithRetries(
                     stored,
                     batch,
@@ -147,7 +151,8 @@ final class RecordSink {
             Source advanced = stored.toBuilder()
                     .setOffset(range.getEndOffset())
                     .setState(batch.state().orElse(stored.getState()))
-                    .clearIsStateUpdated()
+                    .setIsStateUpdated(
+                            stored.getIsStateUpdated() && batch.state().isEmpty())
                     .build();
             writeDeadLetters(advanced, rejected);
             return rejected.isEmpty()

@@ -6,20 +6,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMap;
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The clip "gone" was deleted at time 100. */
 class DecodedRecordsTest {
@@ -62,20 +68,30 @@ class DecodedRecordsTest {
                 .isEqualTo(decodeRecords(false, List.of(createRecord(99, "[]", "b"))));
     }
 
-    @Test
-    void keepsTheEventOfANumberWhoseRowWasDeleted() {
-        schema = Schema.fromConfig(ConfigFactory.parseString(
-                        "model.features = [history, clip], features { history.type = number, clip.id_type = string }")
-                .withFallback(ConfigFactory.load()));
-        var deletion =
-                DeleteRowsRequest.newBuilder().setFeature("history").addIds(0).build();
+    /** The numbers select the rows 0; 5 and 6; 6 and 7; 2001 and 2002; 5; and 2 and 3. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void removesAnEarlierNumberWhoseRowWasDeletedOrDropsItsRecordIfTheNumberIsRequired(boolean isOptional) {
+        schema = Schema.fromConfig(
+                ConfigFactory.parseString("""
+                model.features = [history, clip]
+                features { history { type = number, optional = %s }, clip.id_type = string }
+                """.formatted(isOptional)).withFallback(ConfigFactory.load()));
+        var deletion = DeleteRowsRequest.newBuilder().setFeature("history").addAllIds(List.of(0L, 6L, 2002L));
         deletions = DeletionSet.fromKeys(
-                schema, RowOperations.createDeletion(schema, deletion).getDeletedKeys(), 100);
+                schema, RowOperations.createDeletion(schema, deletion.build()).getDeletedKeys(), 100);
+        var records = Stream.of("0", "40", "100", "-2.5", "31", "5")
+                .map(number -> createRecord(100, number, "a"))
+                .collect(Collectors.toCollection(ArrayList::new));
+        records.add(createRecord(101, "40", "a"));
 
-        DecodedRecords decoded =
-                decodeRecords(false, List.of(createRecord(99, "0", "a"), createRecord(99, "-2.5", "b")));
+        DecodedRecords decoded = decodeRecords(false, records);
 
-        assertThat(decoded.request().getColumns(0).getNumbersList()).containsExactly(0.0, -2.5);
+        Column numbers = decoded.request().getColumns(0);
+        assertThat(numbers.getNumbersList()).containsExactly(31.0, 5.0, 40.0);
+        assertThat(numbers.getIdCountsList()).isEqualTo(isOptional ? List.of(0, 0, 0, 0, 1, 1, 1) : List.of());
+        assertThat(decoded.request().getColumns(1).getIdsCount()).isEqualTo(isOptional ? 7 : 3);
+        assertThat(decoded.droppedCount()).isEqualTo(isOptional ? 0 : 4);
     }
 
     @Test

@@ -505,7 +505,7 @@ class PartitionPipelineTest {
         var sink = new RecordSink(
                 (request, _) -> sendEvents(request),
                 this::fetchOffsets,
-                () -> new ClusterIncarnation("cluster", "1"),
+                () -> new ClusterIncarnation("cluster", "1", 2),
                 new DeadLetterWriter(producer, settings),
                 new RejectedRecordReader(settings, this::createConsumer, () -> TOPOLOGY)::readRecords,
                 settings,

@@ -2,6 +2,7 @@ package dev.tuvalu.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
@@ -33,6 +34,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SharedDeadLetterTopicTest {
     private static final Topology TOPOLOGY =
             Schema.fromConfig(ConfigFactory.load()).buildTopology().build();
+
+    private static final String SOURCE_NAME = "kafka/events/0/feed";
 
     private final Map<String, List<ConsumerRecord<byte[], byte[]>>> topics = new HashMap<>();
     private final Cluster first = new Cluster("first", "1");
@@ -97,7 +100,7 @@ class SharedDeadLetterTopicTest {
     @Test
     void trainsDeadLettersOfMoreIncarnationsThanTheStateLists() {
         for (int index = 0; index < 2 * ConsumerStates.MAX_SPAN_COUNT; index++) {
-            first.incarnation = new ClusterIncarnation("first", "restart-" + index);
+            first.incarnation = new ClusterIncarnation("first", "restart-" + index, 2);
             produceEvents("like", 1);
             first.consumeTopic("events", "feed", "like");
         }
@@ -125,7 +128,7 @@ class SharedDeadLetterTopicTest {
         new Cluster("second", "1").consumeTopic("events", "other", "skip");
         first.consumeTopic("events", "feed", "like");
         for (ConsumerRecord<byte[], byte[]> deadLetter : getRecords("events.invalid")) {
-            List.of("source", "cluster", "span", "dead_letter_topic")
+            List.of("source", "cluster", "span", "run", "checksum", "dead_letter_topic")
                     .forEach(name -> deadLetter.headers().remove("tuvalu." + name));
         }
 
@@ -146,6 +149,137 @@ class SharedDeadLetterTopicTest {
         }
 
         first.consumeTopic("corrected", "feed");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @Test
+    void emptyBatchOfAnotherConsumerKeepsTheOwnersSpan() {
+        Source absent = Source.newBuilder().setName(SOURCE_NAME).build();
+        first.sources.put(SOURCE_NAME, absent);
+        Source owned = first.saveRecords("events", "feed", absent, 0, List.of());
+        var _ = first.saveRecords("events", "feed", absent, 0, List.of());
+        produceEvents("like", 10);
+
+        var _ = first.saveRecords("events", "feed", owned, 10, getRecords("events"), "like");
+        first.consumeTopic("events.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    /** The dead letters of the skipped range follow more later ones than the index lists. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void backfillOfASkippedRangeKeepsEveryDeadLetter(boolean readsDeadLettersFirst, boolean returnsBySkip) {
+        produceEvents("like", DeadLetterIndex.LISTED_ID_COUNT + 1000);
+        int endOffset = getRecords("events").size();
+        first.skipToOffset(100);
+        first.consumeTopic("events", "feed", "like");
+        if (readsDeadLettersFirst) {
+            first.consumeTopic("events.invalid", "retry");
+        }
+
+        first.setOffset(0);
+        first.consumeUntilOffset("events", "feed", 100, "like");
+        if (returnsBySkip) {
+            first.skipToOffset(endOffset);
+        } else {
+            first.setOffset(endOffset);
+        }
+        produceEvents("like", 10);
+        first.consumeTopic("events", "feed", "like");
+        first.consumeTopic("events.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @Test
+    void deadLetterBeyondALoweredOffsetWaitsForTheDecisionAboutItsOriginal() {
+        produceEvents("like", 20);
+        first.consumeTopic("events", "feed", "like");
+        first.setOffset(10);
+
+        assertThatThrownBy(() -> first.consumeTopic("events.invalid", "retry"))
+                .hasMessageContainingAll("dead letter of offset 10", "set back to 10");
+        first.consumeUntilOffset("events", "feed", 15);
+        first.setOffset(20);
+        first.consumeTopic("events.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @Test
+    void deadLettersThatARestoreHasUndoneStayUntrainedAfterAHigherOffset() {
+        produceEvents("skip", 10);
+        first.consumeTopic("events", "feed");
+        Source snapshot = first.sources.get(SOURCE_NAME);
+        produceEvents("like", 10);
+        first.consumeTopic("events", "feed", "like");
+        first.sources.put(
+                SOURCE_NAME, snapshot.toBuilder().setIsStateUpdated(true).build());
+
+        first.setOffset(20);
+        first.consumeTopic("events.invalid", "retry");
+
+        assertThat(first.trainedUsers).hasSize(10);
+    }
+
+    /** The new topic has another ID, and so another source. No record has a later timestamp. */
+    @Test
+    void trainsTheDeadLettersOfATopicThatWasCreatedAgain() {
+        int earlierCount = DeadLetterIndex.LISTED_ID_COUNT + 1000;
+        produceEvents("like", earlierCount);
+        first.consumeTopic("events", "feed", "like");
+        getRecords("events").clear();
+        produceEvents("like", 100);
+        Source created = Source.newBuilder().setName("kafka/created/0/feed").build();
+        first.sources.put(created.getName(), created);
+
+        var _ = first.saveRecords("events", "feed", created, 100, getRecords("events"), "like");
+        first.consumeTopic("events.invalid", "retry");
+
+        assertThat(first.trainedUsers).hasSize(earlierCount + 100);
+    }
+
+    @Test
+    void trainsACorrectionInTheDeadLetterTopicItselfOnce() {
+        produceEvents("lkie", 1);
+        first.consumeTopic("events", "feed");
+        ConsumerRecord<byte[], byte[]> deadLetter = getRecords("events.invalid").getFirst();
+        byte[] corrected =
+                new String(deadLetter.value(), UTF_8).replace("lkie", "like").getBytes(UTF_8);
+        for (int copy = 0; copy < 2; copy++) {
+            deadLetter
+                    .headers()
+                    .forEach(appendRecord("events.invalid", corrected).headers()::add);
+        }
+
+        first.consumeTopic("events.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @Test
+    void writesTheFirstFormatUntilTheUpgradeIsFinalized() {
+        first.incarnation = new ClusterIncarnation("first", "1", 1);
+        produceEvents("like", 20);
+        first.consumeTopic("events", "feed", "like");
+        first.consumeUntilOffset("events.invalid", "retry", 10);
+        first.setOffset(20);
+
+        assertThat(first.sources.values())
+                .map(source -> ConsumerStates.parseState(source.getState()))
+                .allMatch(state -> state.getFormatVersion() == 1)
+                .noneMatch(state -> state.toString().matches("(?s).*(run_id|rewound_spans).*"));
+        first.incarnation = new ClusterIncarnation("first", "1", 2);
+        for (ConsumerRecord<byte[], byte[]> deadLetter : List.copyOf(getRecords("events.invalid"))) {
+            deadLetter
+                    .headers()
+                    .forEach(appendRecord("events.invalid", deadLetter.value()).headers()::add);
+        }
+        produceEvents("like", 10);
+        first.consumeTopic("events", "feed", "like");
+        first.consumeTopic("events.invalid", "retry");
 
         assertEachRecordIsTrainedOnce(first);
     }
@@ -183,7 +317,7 @@ class SharedDeadLetterTopicTest {
         private ClusterIncarnation incarnation;
 
         Cluster(String clusterId, String incarnation) {
-            this.incarnation = new ClusterIncarnation(clusterId, incarnation);
+            this.incarnation = new ClusterIncarnation(clusterId, incarnation, 2);
         }
 
         void consumeTopic(String topic, String group, String... unknownActions) {
@@ -191,6 +325,42 @@ class SharedDeadLetterTopicTest {
         }
 
         void consumeUntilOffset(String topic, String group, int endOffset, String... unknownActions) {
+            String name = "kafka/%s/0/%s".formatted(topic, group);
+            Source source = sources.computeIfAbsent(
+                    name, _ -> Source.newBuilder().setName(name).build());
+            List<ConsumerRecord<byte[], byte[]>> records = getRecords(topic);
+            for (var batch : Lists.partition(records.subList((int) source.getOffset(), endOffset), 250)) {
+                source = saveRecords(topic, group, source, source.getOffset() + batch.size(), batch, unknownActions);
+            }
+        }
+
+        /** As "consume --skip-to" does for the topic "events". */
+        void skipToOffset(long offset) {
+            Source source = sources.computeIfAbsent(
+                    SOURCE_NAME, name -> Source.newBuilder().setName(name).build());
+            var _ = saveRecords("events", "feed", source, offset, List.of());
+        }
+
+        /** As "tuvalu sources --set" does for that topic. */
+        void setOffset(long offset) {
+            Source source = sources.get(SOURCE_NAME);
+            var state = ConsumerStates.moveOffset(source, offset, incarnation.clusterVersion());
+            sources.put(
+                    SOURCE_NAME,
+                    source.toBuilder()
+                            .setOffset(offset)
+                            .setState(state)
+                            .setIsStateUpdated(!state.isEmpty())
+                            .build());
+        }
+
+        Source saveRecords(
+                String topic,
+                String group,
+                Source source,
+                long endOffset,
+                List<ConsumerRecord<byte[], byte[]>> batch,
+                String... unknownActions) {
             Topology.Builder topology = TOPOLOGY.toBuilder();
             Set.of(unknownActions).forEach(topology::removeActionLabels);
             var settings = new ConsumerSettings(
@@ -206,22 +376,17 @@ class SharedDeadLetterTopicTest {
                     metrics);
             DecodedRecords.Decoder decoder = (range, records) -> DecodedRecords.decodeRecords(
                     topology.build(), topology::build, DeletionSet.EMPTY, settings, range, records);
-            String name = "kafka/%s/0/%s".formatted(topic, group);
-            Source source = sources.computeIfAbsent(
-                    name, _ -> Source.newBuilder().setName(name).build());
-            List<ConsumerRecord<byte[], byte[]>> records = getRecords(topic);
-            for (var batch : Lists.partition(records.subList((int) source.getOffset(), endOffset), 250)) {
-                var range = SourceRange.newBuilder()
-                        .setName(name)
-                        .setStartOffset(source.getOffset())
-                        .setEndOffset(source.getOffset() + batch.size())
-                        .build();
-                source = sink.saveRecords(source, batch, decoder.decodeRecords(range, batch), decoder, _ -> {})
-                        .orElseThrow();
-            }
+            var range = SourceRange.newBuilder()
+                    .setName(source.getName())
+                    .setStartOffset(source.getOffset())
+                    .setEndOffset(endOffset)
+                    .build();
+            Source saved = sink.saveRecords(source, batch, decoder.decodeRecords(range, batch), decoder, _ -> {})
+                    .orElseThrow();
             producer.history()
                     .forEach(copy -> copy.headers()
                             .forEach(appendRecord(copy.topic(), copy.value()).headers()::add));
+            return saved;
         }
 
         private CompletableFuture<TokenResponse> saveBatch(SendEventsRequest request) {

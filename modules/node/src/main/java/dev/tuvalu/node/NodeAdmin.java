@@ -98,6 +98,7 @@ record NodeAdmin(
         Schema schema = context.schema();
         Topology.Builder topology = schema.buildTopology()
                 .setClusterId(membership.getClusterId())
+                .setClusterVersion(view.getClusterVersion())
                 .setIncarnation(view.getPlacement().getStartUnixMillis() + "-"
                         + view.getPlacement().getRecord().getStorage().getRepairEpoch())
                 .setUnixMs(context.controlLoop().getUnixMillis())

@@ -9,10 +9,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** Decodes events that are separate JSON documents, by the rules of {@code POST /v1/events}, except that unknown fields are ignored. Thread-safe. */
 public final class JsonEventDecoder {
@@ -21,11 +19,10 @@ public final class JsonEventDecoder {
      *
      * @param events those of the valid documents, without a batch ID
      * @param errors the message of each invalid document, by its index
-     * @param ignoredFields the paths of the valid documents' labels and weights that belong to no objective, up to a limit
      */
-    public record Result(SendEventsRequest events, SortedMap<Integer, String> errors, Set<String> ignoredFields) {}
+    public record Result(SendEventsRequest events, SortedMap<Integer, String> errors) {}
 
-    private static final int MAX_IGNORED_FIELDS = 16;
+    private static final String WEIGHT_PREFIX = "weight_";
 
     private final Schema schema;
     private final List<String> fieldNames;
@@ -41,11 +38,10 @@ public final class JsonEventDecoder {
     public Result decodeEvents(List<byte[]> documents) {
         var errors = new TreeMap<Integer, String>();
         var validDocuments = new ArrayList<byte[]>(documents.size());
-        var ignoredFields = new TreeSet<String>();
         JsonEvents events = createEvents();
         for (int index = 0; index < documents.size(); index++) {
             try {
-                readDocument(documents.get(index), events, ignoredFields);
+                readDocument(documents.get(index), events);
                 validDocuments.add(documents.get(index));
             } catch (IOException | TuvaluException error) {
                 errors.put(index, String.valueOf(error.getMessage()));
@@ -54,30 +50,27 @@ public final class JsonEventDecoder {
             }
         }
         if (errors.isEmpty()) {
-            return new Result(events.buildRequest().build(), errors, ignoredFields);
+            return new Result(events.buildRequest().build(), errors);
         }
-        Result valid = decodeEvents(validDocuments);
-        return new Result(valid.events(), errors, valid.ignoredFields());
+        return new Result(decodeEvents(validDocuments).events(), errors);
     }
 
     private JsonEvents createEvents() {
         return new JsonEvents(schema, fieldNames, validator);
     }
 
-    private static void readDocument(byte[] document, JsonEvents events, Set<String> ignoredFields) throws IOException {
+    private void readDocument(byte[] document, JsonEvents events) throws IOException {
         JsonReader.decodeBody(
                 new ByteArrayInputStream(document),
                 reader -> {
                     events.readEvent(reader);
                     return events;
                 },
-                path -> {
-                    if (ignoredFields.size() < MAX_IGNORED_FIELDS
-                            && (path.startsWith("labels.")
-                                    || path.startsWith("weights.")
-                                    || path.startsWith("weight_"))) {
-                        ignoredFields.add(path);
-                    }
-                });
+                this::isIgnoredField);
+    }
+
+    /** A record may have fields for its other readers. A file's column of weights would be trained without its effect. */
+    private boolean isIgnoredField(String name) {
+        return !name.startsWith(WEIGHT_PREFIX) || !schema.objectives().contains(name.substring(WEIGHT_PREFIX.length()));
     }
 }

@@ -20,9 +20,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * A strict streaming reader of one request body. Each read method consumes the value at the current token. Every error
@@ -70,23 +69,22 @@ public final class JsonReader {
     }
 
     private final JsonParser parser;
-    /** Receives the path of each unknown field, which is then skipped. Null if such a field is an error. */
-    private final @Nullable Consumer<String> unknownFieldListener;
+    /** Selects the unknown fields of the outermost object that are skipped. Any other unknown field is an error. */
+    private final Predicate<String> isIgnoredField;
 
-    private JsonReader(JsonParser parser, @Nullable Consumer<String> unknownFieldListener) {
+    private JsonReader(JsonParser parser, Predicate<String> isIgnoredField) {
         this.parser = parser;
-        this.unknownFieldListener = unknownFieldListener;
+        this.isIgnoredField = isIgnoredField;
     }
 
     public static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder) throws IOException {
-        return decodeBody(body, decoder, /* unknownFieldListener= */ null);
+        return decodeBody(body, decoder, _ -> false);
     }
 
-    static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder, @Nullable Consumer<String> unknownFieldListener)
-            throws IOException {
+    static <Q> Q decodeBody(InputStream body, Decoder<Q> decoder, Predicate<String> isIgnoredField) throws IOException {
         boolean isAccepted = false;
         try (JsonParser parser = sharedFactory.createParser(body)) {
-            var reader = new JsonReader(parser, unknownFieldListener);
+            var reader = new JsonReader(parser, isIgnoredField);
             try {
                 parser.nextToken();
                 Q request = decoder.readRequest(reader);
@@ -127,10 +125,7 @@ public final class JsonReader {
             int field = fields.names.indexOf(name);
             if (field < 0) {
                 boolean isTopLevel = parser.getParsingContext().getParent().inRoot();
-                // A label in another letter case is a mistake.
-                if (unknownFieldListener != null
-                        && (isTopLevel || fields.names.stream().noneMatch(name::equalsIgnoreCase))) {
-                    unknownFieldListener.accept(isTopLevel ? name : getPath());
+                if (isTopLevel && isIgnoredField.test(name)) {
                     parser.nextToken();
                     parser.skipChildren();
                     continue;

@@ -77,30 +77,24 @@ class JsonEventDecoderTest {
     }
 
     @Test
+    void refusesALabelOrAWeightThatWouldHaveNoEffect() {
+        JsonEventDecoder.Result result = decodeEvents(
+                LABELED.replace("'like'", "'buy': 1, 'like'"),
+                LABELED.replace("'like'", "'Finish': 1, 'like'"),
+                LABELED.replace("'late'", "'weights': {'lik': 10}, 'late'"),
+                LABELED.replace("'late'", "'weight_like': 2, 'late'"),
+                LABELED.replace("'late'", "'weight_kg': 2, 'late'"));
+
+        assertThat(result.errors()).containsOnlyKeys(0, 1, 2, 3);
+        assertThat(result.errors().get(0)).startsWith("labels.buy: unknown field");
+        assertThat(result.events()).isEqualTo(decodeEvents(LABELED).events());
+    }
+
+    @Test
     void ignoresUnknownFieldsOfAnyType() {
         String extended = SKIPPED.replace("'author'", "'device': {'user': [1, {}]}, 'version': 2, 'author'");
 
         assertThat(decodeEvents(extended)).isEqualTo(decodeEvents(SKIPPED));
-    }
-
-    @Test
-    void ignoresAnUnknownLabelBesideAKnownOne() {
-        assertThat(decodeEvents(LABELED.replace("'like'", "'buy': 1, 'like'")).events())
-                .isEqualTo(decodeEvents(LABELED).events());
-        assertThat(decodeEvents(LABELED.replace("'like'", "'buy'"), LABELED.replace("'like'", "'Finish': 1, 'like'"))
-                        .errors())
-                .containsOnlyKeys(0, 1);
-    }
-
-    @Test
-    void reportsIgnoredLabelsAndWeights() {
-        String extended = LABELED.replace("'like'", "'buy': 1, 'like'")
-                .replace("'late'", "'weights': {'lik': 10}, 'weight_like': 2, 'device': 1, 'late'");
-
-        JsonEventDecoder.Result result = decodeEvents(extended, "{'weights': {'share': 2}}");
-
-        assertThat(result.events()).isEqualTo(decodeEvents(LABELED).events());
-        assertThat(result.ignoredFields()).containsExactly("labels.buy", "weight_like", "weights.lik");
     }
 
     @ParameterizedTest

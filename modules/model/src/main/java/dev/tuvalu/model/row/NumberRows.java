@@ -1,5 +1,6 @@
 package dev.tuvalu.model.row;
 
+import dev.tuvalu.core.data.NumberKnots;
 import java.util.Arrays;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;

@@ -2,6 +2,7 @@ package dev.tuvalu.model.row;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tuvalu.core.data.NumberKnots;
 import java.util.Arrays;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;

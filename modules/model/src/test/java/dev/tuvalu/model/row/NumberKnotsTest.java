@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tuvalu.api.NumericValues;
+import dev.tuvalu.core.data.NumberKnots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Random;

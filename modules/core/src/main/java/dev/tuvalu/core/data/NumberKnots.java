@@ -1,6 +1,7 @@
-package dev.tuvalu.model.row;
+package dev.tuvalu.core.data;
 
 import dev.tuvalu.api.NumericValues;
+import java.util.stream.LongStream;
 
 /**
  * The encoding of a numeric feature, which training and scoring share. Stored models depend on it, so it must never change.
@@ -13,7 +14,7 @@ import dev.tuvalu.api.NumericValues;
  */
 public final class NumberKnots {
     /** The largest finite number lies below this knot. */
-    static final int MAX_KNOT = Double.MAX_EXPONENT + 1;
+    public static final int MAX_KNOT = Double.MAX_EXPONENT + 1;
 
     /** A negative knot's row has its magnitude plus this as its ID. */
     private static final int NEGATIVE_ID_OFFSET = 2000;
@@ -41,6 +42,14 @@ public final class NumberKnots {
 
     public static long getRowId(int knot) {
         return knot < 0 ? NEGATIVE_ID_OFFSET - knot : knot;
+    }
+
+    /** Returns the IDs of the one or two rows that the number selects. */
+    public static LongStream listRowIds(long number) {
+        long innerId = getRowId(getInnerKnot(number));
+        return getOuterShare(number) == 0
+                ? LongStream.of(innerId)
+                : LongStream.of(innerId, getRowId(getOuterKnot(number)));
     }
 
     private static int getSign(long number) {
