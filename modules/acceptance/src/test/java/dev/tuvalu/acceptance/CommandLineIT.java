@@ -51,6 +51,18 @@ class CommandLineIT {
     }
 
     @Test
+    void refusesAnArgumentThatTheLocaleCannotDecode() throws IOException {
+        var builder = new ProcessBuilder(
+                "bash", "-c", "\"$0\" replay events.csv --dir feed --replay-id $'m\\xc3\\xa4rz'", CommandResult.LAUNCHER.toString());
+        builder.environment().put("LC_ALL", "C");
+
+        CommandResult result = runProcess(builder);
+
+        assertThat(result.exitStatus()).isEqualTo(2);
+        assertThat(result.errorOutput()).contains("LC_ALL=C.UTF-8");
+    }
+
+    @Test
     void usesItsOwnLogConfigurationInAnyDirectoryOrder() throws IOException {
         Path home = CommandResult.LAUNCHER.resolve("../..").normalize();
         Path libraries = Files.createDirectory(directory.resolve("lib"));

@@ -1,10 +1,14 @@
 package dev.tuvalu.cli;
 
+import dev.tuvalu.api.ErrorMessages;
 import java.security.Security;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point. The exit status is 0 on success, 1 on a failure and 2 on incorrect usage. */
@@ -68,8 +72,22 @@ public final class TuvaluCommand {
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setExecutionStrategy(TuvaluCommand::executeCommand)
                 .setParameterExceptionHandler(errorReporter)
                 .setExecutionExceptionHandler(errorReporter);
+    }
+
+    /** The JVM replaces the bytes that the locale cannot decode, which would give a group or a replay another identity. */
+    private static int executeCommand(ParseResult parsed) {
+        for (String argument : parsed.originalArgs()) {
+            if (argument.contains("\uFFFD")) {
+                throw new ParameterException(
+                        parsed.asCommandLineList().getLast(),
+                        "The argument %s is not valid in the locale's encoding, %s; run the command with LC_ALL=C.UTF-8"
+                                .formatted(ErrorMessages.quoteValue(argument), System.getProperty("native.encoding")));
+            }
+        }
+        return new RunLast().execute(parsed);
     }
 
     static final class VersionProvider implements IVersionProvider {
