@@ -213,6 +213,8 @@ class CutTest {
 
         assertThat(scenario.measureMaxVisibility(scenario.cluster.listNodes(Role.REPLICA), Duration.ofSeconds(4)))
                 .isBetween(Duration.ofMillis(200), Duration.ofMillis(600));
+        // The alignment's timeout of 4 s begins after two rounds of calls.
+        scenario.cluster.runUntil("the cut has ended", cut::isDone, Duration.ofMillis(100));
         assertThat(cut).isCompletedExceptionally();
     }
 
