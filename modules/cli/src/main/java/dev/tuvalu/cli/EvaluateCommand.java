@@ -75,6 +75,7 @@ final class EvaluateCommand extends Subcommand {
         checkPredictionsFile(files);
         List<ObjectiveResult> results;
         SortedEvents.Summary summary;
+        long eventCount;
         Duration tick = config.getDuration("trainer.batch_interval");
         // Invalid settings are reported before the input is read.
         new Evaluator(schema, config, tick).close();
@@ -88,10 +89,11 @@ final class EvaluateCommand extends Subcommand {
             try (var evaluator = Evaluator.createForRate(config, tick, meanRate)) {
                 var evaluation = new Evaluation(schema, settings, evaluator, history, predictions);
                 results = evaluation.evaluateEvents();
+                eventCount = evaluation.getMeasuredEventCount();
                 evaluation.listNotices().forEach(input::printNotice);
             }
         }
-        printResults(schema.objectives(), results, summary);
+        printResults(schema.objectives(), results, eventCount, summary);
         return ExitCode.OK;
     }
 
@@ -131,8 +133,8 @@ final class EvaluateCommand extends Subcommand {
                         schema.features(), feature -> feature.side() == Schema.Side.REQUEST && !feature.isList());
     }
 
-    private void printResults(List<String> objectives, List<ObjectiveResult> results, SortedEvents.Summary summary) {
-        long eventCount = holdout == null ? summary.eventCount() : countHoldoutEvents(summary);
+    private void printResults(
+            List<String> objectives, List<ObjectiveResult> results, long eventCount, SortedEvents.Summary summary) {
         boolean reportsSkipped = input.skipsInvalidRows() || summary.skippedCount() > 0;
         if (json) {
             ObjectNode report = results.getFirst().formatJson(eventCount);

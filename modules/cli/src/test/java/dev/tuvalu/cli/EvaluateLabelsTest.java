@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Learns amounts, weights per objective and late labels from files whose labels follow a known model. */
 class EvaluateLabelsTest {
@@ -103,6 +104,29 @@ class EvaluateLabelsTest {
     }
 
     @Test
+    void thePredictionsFileHasEachLateLabelOnTheLineOfItsSwipe() throws IOException {
+        Path file = Files.writeString(directory.resolve("events"), """
+                user,clip,author,category,watch,like,late
+                1,1,1,3,0,0,
+                1,2,2,3,6,0,
+                1,1,1,3,30,1,true
+                2,9,9,3,,1,true
+                """);
+
+        JsonNode report =
+                evaluateFile(file, WATCH, "--event-rate=1", "--predictions", directory.resolve("predictions"));
+
+        assertThat(readPredictions().stream().map(row -> List.of(row[1], row[3])))
+                .containsExactly(
+                        List.of(30.0, 1.0),
+                        List.of(6.0, 0.0),
+                        List.of(Double.NaN, Double.NaN),
+                        List.of(Double.NaN, Double.NaN));
+        assertThat(report.get("events").asInt()).isEqualTo(2);
+        assertThat(report.get("mean_label").asDouble()).isCloseTo(18, within(1e-4));
+    }
+
+    @Test
     void lateLabelsKeepTheCalibrationAndTheAuc() throws IOException {
         var immediateRows = new ArrayList<String>(List.of("timestamp_ms,user,clip,author,category,finish,like"));
         Path lateFile = writeEvents(3 * EVENT_COUNT, "finish,like,late", impression -> {
@@ -137,6 +161,16 @@ class EvaluateLabelsTest {
     @ParameterizedTest(name = "a batch of late events every {0} events")
     @ValueSource(ints = {200, 600})
     void separateBatchesOfLateEventsKeepTheCalibration(int lateInterval) throws IOException {
+        assertLateBatchesKeepTheCalibration(lateInterval);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Predictions fall while late labels are held back", withExceptions = AssertionError.class)
+    void burstsOfLateEventsKeepTheCalibration() throws IOException {
+        assertLateBatchesKeepTheCalibration(10_000);
+    }
+
+    private void assertLateBatchesKeepTheCalibration(int lateInterval) throws IOException {
         Path file = writeEvents(EVENT_COUNT, "finish,late", impression -> {
             int finish = drawLabel(impression.logit - 0.7);
             int swipeDelay = -(impression.index % 200);

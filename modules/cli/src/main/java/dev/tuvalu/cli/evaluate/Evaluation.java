@@ -46,6 +46,7 @@ public final class Evaluation {
 
     private final EventLabels measuredLabels = new EventLabels();
     private long eventIndex;
+    private long measuredEventCount;
 
     public Evaluation(
             Schema schema,
@@ -81,6 +82,11 @@ public final class Evaluation {
         return notices;
     }
 
+    /** Returns the number of measured events, which excludes late ones. Call it after {@link #evaluateEvents}. */
+    public long getMeasuredEventCount() {
+        return measuredEventCount;
+    }
+
     /** Returns the result of each objective. Call it once. */
     public List<ObjectiveResult> evaluateEvents() throws IOException {
         history.forEachEvent("Evaluating", this::addEvent);
@@ -106,6 +112,7 @@ public final class Evaluation {
         }
         if (eventIndex >= firstMeasuredIndex) {
             pendingEvents.add(event);
+            measuredEventCount += event.getOutcome().details().late() ? 0 : 1;
         }
         EventBatch batch = evaluator.startEvent(
                 settings.eventRate == null
@@ -127,7 +134,7 @@ public final class Evaluation {
             Event event = pendingEvents.remove();
             lateLabels.completeLabels(event, measuredLabels, index);
             if (predictions != null) {
-                predictions.writePrediction(event, probabilities, scores, index);
+                predictions.writePrediction(event, lateLabels, probabilities, scores, index);
             }
             if (!userAucs.isEmpty() && settings.userFeature >= 0 && event.getIdCount(settings.userFeature) == 1) {
                 long user = event.getIds()[event.getIdStart(settings.userFeature)];

@@ -18,6 +18,7 @@ import java.util.Map;
  * prediction that preceded both. Training does not use the result. Memory grows with the events that share their features with a late one.
  */
 final class LateLabelJoin {
+    /** The value is in the objective's unit. */
     private record Label(int objective, float value) {}
 
     private final Schema schema;
@@ -53,8 +54,25 @@ final class LateLabelJoin {
         } else if (addedLabelsByRow.containsKey(event.getRowNumber())) {
             addedLabelsByRow
                     .get(event.getRowNumber())
-                    .forEach(label -> labels.setLabel(index, label.objective, label.value));
+                    .forEach(label -> labels.setLabel(
+                            index,
+                            label.objective,
+                            EventLabels.normalizeLabel(label.value, schema.getMaxValue(label.objective))));
         }
+    }
+
+    /** Returns the label against which {@code event} is measured, in the objective's unit, or NaN if there is none. */
+    float getFinalLabel(Event event, int objective) {
+        Event.Outcome outcome = event.getOutcome();
+        if (outcome.details().late() || !outcome.hasLabel(objective)) {
+            return Float.NaN;
+        }
+        for (Label label : addedLabelsByRow.get(event.getRowNumber())) {
+            if (label.objective == objective) {
+                return label.value;
+            }
+        }
+        return outcome.getLabel(objective);
     }
 
     private void joinEvent(Event event) {
@@ -70,8 +88,7 @@ final class LateLabelJoin {
             } else if (rows.isEmpty()) {
                 unmatchedCount++;
             } else {
-                float value = EventLabels.normalizeLabel(outcome.getLabel(objective), schema.getMaxValue(objective));
-                addedLabelsByRow.put(rows.removeLast(), new Label(objective, value));
+                addedLabelsByRow.put(rows.removeLast(), new Label(objective, outcome.getLabel(objective)));
             }
         }
     }

@@ -27,11 +27,11 @@ public final class PredictionWriter implements Closeable {
     }
 
     /** The arrays have values from 0 to 1, by objective, and the event's at {@code index}. */
-    void writePrediction(Event event, float[][] probabilities, float[][] scores, int index) {
+    void writePrediction(Event event, LateLabelJoin lateLabels, float[][] probabilities, float[][] scores, int index) {
         try {
             output.write(Long.toString(event.getRowNumber()));
             for (int objective = 0; objective < probabilities.length; objective++) {
-                output.write("," + formatLabel(event.getOutcome(), objective) + ","
+                output.write("," + formatLabel(lateLabels.getFinalLabel(event, objective), objective) + ","
                         + probabilities[objective][index] * schema.getMaxValue(objective));
             }
             output.write("," + scores[0][index] * schema.getMaxValue(0) + "\n");
@@ -40,11 +40,11 @@ public final class PredictionWriter implements Closeable {
         }
     }
 
-    private String formatLabel(Event.Outcome outcome, int objective) {
-        if (!outcome.hasLabel(objective)) {
+    private String formatLabel(float value, int objective) {
+        if (Float.isNaN(value)) {
             return "";
         }
-        float label = Math.min(outcome.getLabel(objective), schema.getMaxValue(objective));
+        float label = Math.min(value, schema.getMaxValue(objective));
         return LabelColumns.isBinary(label) ? Integer.toString((int) label) : Float.toString(label);
     }
 
