@@ -14,6 +14,7 @@ import java.util.List;
  *
  * <p>A late label is no further event, but turns the 0 of an earlier one into its value. That event's prediction is unknown, and the late event's
  * own is lower, because the model has learned the 0 meanwhile. So late labels are distributed over the bins as the immediate positive labels are.
+ * If those are too few to represent them, the AUC, the log loss and the RMSE are NaN.
  */
 final class QualityHistogram {
     private static final float MIN_PROBABILITY = 0x1p-20f;
@@ -23,16 +24,20 @@ final class QualityHistogram {
     /** Sixteen likelihoods of at least 2^-20 have a product within the range of a double, and share a logarithm. */
     private static final int EVENTS_PER_LOGARITHM = 16;
 
-    /** With fewer immediate positive labels, the late ones keep their own predictions. */
+    /** Fewer immediate positive labels do not represent the late ones. */
     private static final int MIN_IMMEDIATE_POSITIVES = 30;
+
+    /** With more late labels per immediate one, those may all be from before a change of the traffic. */
+    private static final int MAX_LATE_RATIO = 9;
 
     private final long windowEvents;
     /** The weight of each bin's negative events, then of its positive events. A fractional label counts in part for both. */
     private final double[] counts = new double[2 * BIN_COUNT];
     /** The same by the bin of the label, for the labels other than 0 and 1. Empty until one occurs. */
     private double[] fractionCounts = new double[0];
-    /** The same for the late events, of which only the positive part is used. Empty until one occurs. */
-    private double[] lateCounts = new double[0];
+
+    /** The weighted sum of the late labels. */
+    private double latePositives;
 
     private double lossSum;
     private double squaredErrorSum;
@@ -66,7 +71,7 @@ final class QualityHistogram {
                     fractionCounts = addToBin(fractionCounts, clampProbability(label), label, weight);
                 }
                 if (labels.isLate(event)) {
-                    lateCounts = addToBin(lateCounts, probability, label, weight);
+                    latePositives += weight * label;
                     squaredErrorSum += weight * label * label;
                 } else {
                     jointLikelihood *= addEvent(probability, label, weight);
@@ -77,9 +82,10 @@ final class QualityHistogram {
     }
 
     private void halveWeights() {
-        for (double[] values : List.of(counts, fractionCounts, lateCounts)) {
+        for (double[] values : List.of(counts, fractionCounts)) {
             Arrays.setAll(values, index -> values[index] / 2);
         }
+        latePositives /= 2;
         lossSum /= 2;
         squaredErrorSum /= 2;
         predictionSum /= 2;
@@ -106,17 +112,24 @@ final class QualityHistogram {
 
     /** Returns the weighted results, with the number of all events ever recorded. */
     Quality getQuality() {
-        boolean usesImmediateBins = immediatePositives >= MIN_IMMEDIATE_POSITIVES;
-        double[] lateBins = usesImmediateBins ? counts : lateCounts;
-        double latePositives = sumBins(lateCounts).getPositives();
-        double lateFactor = usesImmediateBins && latePositives > 0
-                ? latePositives / sumBins(counts).getPositives()
-                : 1;
+        PairOrder immediate = sumBins(counts);
+        // Late labels can outnumber the recorded zeros, such as after a restart.
+        double total = immediate.getNegatives() >= latePositives
+                ? immediate.getNegatives() + immediate.getPositives()
+                : Double.NaN;
+        double meanLabel = (immediate.getPositives() + latePositives) / total;
+        double lateFactor = latePositives > 0 ? latePositives / immediate.getPositives() : 0;
+        if (latePositives > 0
+                && (immediatePositives < MIN_IMMEDIATE_POSITIVES
+                        || lateFactor > MAX_LATE_RATIO
+                        || Double.isNaN(total))) {
+            return new Quality(eventCount, Double.NaN, Double.NaN, Double.NaN, predictionSum / total, meanLabel);
+        }
         double loss = lossSum;
         double squaredError = squaredErrorSum;
         var byPrediction = new PairOrder();
         for (int bin = 0; bin < BIN_COUNT; bin++) {
-            double late = latePositives > 0 ? lateFactor * lateBins[2 * bin + 1] : 0;
+            double late = lateFactor * counts[2 * bin + 1];
             byPrediction.addGroup(counts[2 * bin] - late, counts[2 * bin + 1] + late);
             if (late > 0) {
                 double probability = computeBinCenter(bin);
@@ -129,17 +142,13 @@ final class QualityHistogram {
         byLabel.addGroup(byPrediction.getNegatives() - fractions.getNegatives(), 0);
         byLabel.addGroups(fractions);
         byLabel.addGroup(0, byPrediction.getPositives() - fractions.getPositives());
-        // Late labels can outnumber the recorded zeros, such as after a restart.
-        double total = byPrediction.getNegatives() >= 0
-                ? byPrediction.getNegatives() + byPrediction.getPositives()
-                : Double.NaN;
         return new Quality(
                 eventCount,
                 byPrediction.computeAuc(byLabel),
                 loss / total,
                 Math.sqrt(squaredError / total),
                 predictionSum / total,
-                byPrediction.getPositives() / total);
+                meanLabel);
     }
 
     private static PairOrder sumBins(double[] binCounts) {

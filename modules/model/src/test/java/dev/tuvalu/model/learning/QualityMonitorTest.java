@@ -95,9 +95,9 @@ class QualityMonitorTest {
         assertThat(monitor.getQuality(0).rmse()).isCloseTo(Math.sqrt((0.015625 + 3 * 0.0625) / 4), within(1e-9));
     }
 
-    @ParameterizedTest(name = "late share {0}, late predictions times {1}")
-    @CsvSource({"0.78, 0.7", "1, 1"})
-    void measuresLateLabelsAsThoseOfTheirEarlierEvents(double lateShare, float predictionFactor) {
+    @ParameterizedTest(name = "late share {0}")
+    @CsvSource({"0.78, true", "0.99, false", "1, false"})
+    void measuresLateLabelsAsThoseOfTheirEarlierEventsOrReportsNaN(double lateShare, boolean isMeasurable) {
         var random = new Random(1);
         var expected = new QualityMonitor(1);
         var actual = new QualityMonitor(1);
@@ -112,13 +112,24 @@ class QualityMonitorTest {
                 labels.add(true);
                 labels.markAsLate(1);
             }
-            actual.recordPredictions(new float[][] {{probability, predictionFactor * probability}}, labels);
+            actual.recordPredictions(new float[][] {{probability, 0.7f * probability}}, labels);
         }
 
+        Quality truth = expected.getQuality(0);
         assertThat(actual.getQuality(0))
                 .usingRecursiveComparison()
-                .withEqualsForType((first, second) -> Math.abs(first - second) < 0.006, Double.class)
-                .isEqualTo(expected.getQuality(0));
+                .withEqualsForType(
+                        (first, second) -> first.equals(second) || Math.abs(first - second) < 0.006, Double.class)
+                .isEqualTo(
+                        isMeasurable
+                                ? truth
+                                : new Quality(
+                                        truth.eventCount(),
+                                        Double.NaN,
+                                        Double.NaN,
+                                        Double.NaN,
+                                        truth.meanPrediction(),
+                                        truth.positiveRate()));
     }
 
     @Test
