@@ -4,6 +4,7 @@ import static dev.tuvalu.model.dense.InputBlock.BLOCK_SIZE;
 
 import dev.tuvalu.core.data.EventLabels;
 import dev.tuvalu.model.ModelShape;
+import dev.tuvalu.model.late.LateLabelLimiter;
 import dev.tuvalu.model.math.Matrix;
 import dev.tuvalu.model.math.MatrixMath;
 import dev.tuvalu.model.math.PairMath;
@@ -45,14 +46,15 @@ public final class BackwardPass {
     /**
      * Sets the mean weights for the blocks of a batch, from its own events and those that trained {@code network}.
      *
+     * @param limiter has started the batch, and receives its blocks
      * @return whether a normalized weight can differ from 1
      */
-    public boolean normalizeWeights(DenseNetwork network, EventLabels labels) {
-        denseGradient.getLabelWeights().addEvents(labels);
+    public boolean normalizeWeights(DenseNetwork network, EventLabels labels, LateLabelLimiter limiter) {
+        denseGradient.getLabelWeights().addEvents(labels, network.getLabelWeights());
         LabelWeights labelWeights = network.getLabelWeights().mergeWith(denseGradient.getLabelWeights());
         boolean isWeighted = labels.hasWeights();
         for (int objective = 0; objective < losses.length; objective++) {
-            losses[objective].setPastLabels(network, objective);
+            losses[objective].setPastLabels(network, objective, limiter.getObjective(objective));
             isWeighted |= losses[objective].setMeanWeights(
                     labelWeights.getMeanWeight(objective, 0), labelWeights.getMeanWeight(objective, 1));
         }
@@ -69,7 +71,8 @@ public final class BackwardPass {
     public InputGradients propagateErrors(
             DenseNetwork network, float[][] probabilities, EventLabels labels, int first, int count) {
         for (int objective = 0; objective < losses.length; objective++) {
-            losses[objective].computeDerivatives(objective, probabilities[objective], labels, first, count);
+            losses[objective].computeDerivatives(
+                    network.getLabelWeights(), objective, probabilities[objective], labels, first, count);
         }
         weights.setNetwork(network);
         float weightSum = inputGradients.startBlock(first, count);

@@ -18,6 +18,12 @@ public final class LabelWeights {
     /** The number of a label's events over which its mean weight is estimated. */
     private static final double MEMORY_EVENTS = 1000;
 
+    /** A higher weight would let one event move its label's mean weight, and with it the odds of all predictions, by over 3%. */
+    private static final double MAX_WEIGHT_RATIO = 32;
+
+    /** The mean weight of fewer events caps no weight. */
+    private static final double MIN_CAPPING_EVENTS = 8;
+
     private static final double MIN_DISPERSION = 1.0 / 32;
 
     // By 2 * objective + label.
@@ -46,14 +52,35 @@ public final class LabelWeights {
         return getEncodedBytes(objectiveCount, BinaryFormat.FORMAT_VERSION);
     }
 
-    void addEvents(EventLabels labels) {
+    /** Like {@link EventLabels#readLabels}, with each weight capped at {@link #MAX_WEIGHT_RATIO} times this object's mean weight of its label. */
+    void readCappedLabels(EventLabels labels, int objective, int first, int count, float[] values, float[] weights) {
+        labels.readLabels(objective, first, count, values, weights);
+        float negativeCap = computeWeightCap(objective, 0);
+        float positiveCap = computeWeightCap(objective, 1);
+        float lowerCap = Math.min(negativeCap, positiveCap);
+        for (int event = 0; event < count; event++) {
+            if (weights[event] > lowerCap) {
+                weights[event] =
+                        Math.min(weights[event], (1 - values[event]) * negativeCap + values[event] * positiveCap);
+            }
+        }
+    }
+
+    private float computeWeightCap(int objective, int label) {
+        return getEventCount(objective, label) < MIN_CAPPING_EVENTS
+                ? Float.MAX_VALUE
+                : (float) (MAX_WEIGHT_RATIO * getMeanWeight(objective, label));
+    }
+
+    /** Adds {@code labels}, whose weights the means of {@code past} cap. */
+    void addEvents(EventLabels labels, LabelWeights past) {
         var values = new float[BLOCK_SIZE];
         var weights = new float[BLOCK_SIZE];
         for (int first = 0; first < labels.getSize(); first += BLOCK_SIZE) {
             int count = Math.min(BLOCK_SIZE, labels.getSize() - first);
             long lateMask = labels.getLateMask(first, count);
             for (int objective = 0; objective < weightSums.length / 2; objective++) {
-                labels.readLabels(objective, first, count, values, weights);
+                past.readCappedLabels(labels, objective, first, count, values, weights);
                 for (long mask = lateMask; mask != 0; mask &= mask - 1) {
                     int event = Long.numberOfTrailingZeros(mask);
                     addLabels(objective, values, weights, event, event + 1, /* isLate= */ true);

@@ -3,6 +3,8 @@ package dev.tuvalu.model.dense;
 import static dev.tuvalu.model.dense.InputBlock.BLOCK_SIZE;
 
 import dev.tuvalu.core.data.EventLabels;
+import dev.tuvalu.model.late.LabelBlock;
+import dev.tuvalu.model.late.ObjectiveLimiter;
 import dev.tuvalu.model.math.VectorMath;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,12 @@ final class LossDerivatives {
     private static final float LATE_CURVATURE_FRACTION = 0x1p-10f;
 
     private static final float MAX_VARIANCE_RATIO = 8;
+
+    /** The limit of a late label's reversed error, in multiples of its ordinary one. A higher one would also hold back a real rise of the rate. */
+    private static final float MAX_REVERSED_ERROR = 1;
+
+    /** The predictions of a model with fewer negative labels say nothing about the rate. */
+    private static final int MIN_LIMITER_NEGATIVES = 100;
 
     /** The first derivative of each event. */
     final float[] errors = new float[BLOCK_SIZE];
@@ -57,6 +65,13 @@ final class LossDerivatives {
     /** A bit for each late event of the block. */
     private long lateMask;
 
+    /** A bit for each late event that {@link #limiter} has limited. */
+    private long limitedMask;
+
+    private @Nullable ObjectiveLimiter limiter;
+
+    /** The part of the past positive labels that arrived late. */
+    private double lateShare;
     /** See {@link LateLabels#getScaleFactor}. */
     private float lateFactor = 1;
     /** The part of the positive labels that the scales count. */
@@ -79,17 +94,20 @@ final class LossDerivatives {
     }
 
     /** Takes the labels of past events, for the dispersion and {@link #selectForScales}. */
-    void setPastLabels(DenseNetwork network, int objective) {
+    void setPastLabels(DenseNetwork network, int objective, ObjectiveLimiter objectiveLimiter) {
         LabelWeights past = network.getLabelWeights();
+        limiter = past.getEventCount(objective, 0) > MIN_LIMITER_NEGATIVES ? objectiveLimiter : null;
         dispersion = (float) past.getDispersion(objective);
         meanVariance = (float) past.getVarianceAtMean(objective);
         lateFactor = (float) past.getLateLabels().getScaleFactor(objective, network.getGlobalBias(objective));
-        countedShare = (float) (1 - (1 - lateFactor) * past.getLateLabels().getShare(objective));
+        lateShare = past.getLateLabels().getShare(objective);
+        countedShare = (float) (1 - (1 - lateFactor) * lateShare);
     }
 
     /** Reads the {@code count} events from index {@code first} of {@code probabilities} and {@code labels}. */
-    void computeDerivatives(int objective, float[] probabilities, EventLabels labels, int first, int count) {
-        labels.readLabels(objective, first, count, labelValues, eventWeights);
+    void computeDerivatives(
+            LabelWeights past, int objective, float[] probabilities, EventLabels labels, int first, int count) {
+        past.readCappedLabels(labels, objective, first, count, labelValues, eventWeights);
         for (int event = 0; event < count; event++) {
             float probability = removeLabelWeights(probabilities[first + event]);
             var positiveWeight = (float) (eventWeights[event] * labelValues[event] * weightFactors[1]);
@@ -108,11 +126,44 @@ final class LossDerivatives {
             setDerivatives(event, (float) (eventWeights[event] * labelValues[event] * errorChange), 0);
             exactCurvatures[event] = LATE_CURVATURE_FRACTION * probability * (1 - probability);
         }
+        limitedMask = 0;
+        if (limiter != null) {
+            limitLateLabels(
+                    limiter,
+                    new LabelBlock(
+                            first,
+                            count,
+                            probabilities,
+                            labelValues,
+                            eventWeights,
+                            weightFactors[0],
+                            lateMask,
+                            dispersion));
+        }
         for (int event = 0; dispersion != 1 && event < count; event++) {
             precisions[event] = computePrecision(predictions[event] * (1 - predictions[event]));
             errors[event] *= precisions[event];
             curvatures[event] *= precisions[event];
             exactCurvatures[event] *= precisions[event];
+        }
+    }
+
+    /** Adds to each limited label the gradient of the zeros that it lacks, so that its error is 0 at the counted rate. */
+    private void limitLateLabels(ObjectiveLimiter objectiveLimiter, LabelBlock block) {
+        objectiveLimiter.addSwipes(block);
+        if (lateShare > 0) {
+            // The past share trails a change by many steps, in which the scales would learn the missing labels as
+            // zeros.
+            countedShare = (float) (lateFactor + (1 - lateFactor) * objectiveLimiter.getImmediateShare(1 - lateShare));
+        }
+        for (long mask = lateMask; mask != 0; mask &= mask - 1) {
+            int event = Long.numberOfTrailingZeros(mask);
+            float ratio = objectiveLimiter.limitLateLabel(block, event);
+            if (ratio != ObjectiveLimiter.UNLIMITED) {
+                limitedMask |= 1L << event;
+                curvatures[event] *= Math.clamp(4 * ratio, 1, 8);
+                errors[event] *= Math.max(-MAX_REVERSED_ERROR, 1 - ratio * ratio);
+            }
         }
     }
 
@@ -138,7 +189,7 @@ final class LossDerivatives {
                     * predictions[event]
                     * (dispersion == 1 ? 1 : precisions[event]);
             selected.errors[event] = (lateMask >>> event & 1) == 1
-                    ? lateFactor * errors[event]
+                    ? lateFactor * errors[event] * (~limitedMask >>> event & 1)
                     : errors[event] - (1 - countedShare) * zeroLabelError;
             selected.exactCurvatures[event] = countedShare * exactCurvatures[event];
         }

@@ -47,7 +47,7 @@ final class DelayedTrainer implements AutoCloseable {
     /** Predicts a batch from the committed state, and learns nothing. */
     void predictBatch(EventBatch events, PredictionRecorder recorder) {
         batch.prepareEvents(events);
-        model.readRows(batch.getKeys(), batch.getRows());
+        model.readRows(batch.getKeys(), batch.getRows(), batch.needsEventCounts());
         quantizer.quantizeRows(batch.getRows(), batch.getKeys().getSize());
         batch.computeGradients(model.getNetwork());
         batch.recordPredictions(recorder);

@@ -72,7 +72,11 @@ public final class LocalModel implements AutoCloseable {
     }
 
     void readRows(KeyBatch keys, RowBatch rows) {
-        reader.readRows(tables, keys, rows, versions, false);
+        readRows(keys, rows, /* withEventCounts= */ false);
+    }
+
+    void readRows(KeyBatch keys, RowBatch rows, boolean withEventCounts) {
+        reader.readRows(tables, keys, rows, versions, withEventCounts);
     }
 
     /** Returns the demotions of the user at {@code index} of {@code keys}. */

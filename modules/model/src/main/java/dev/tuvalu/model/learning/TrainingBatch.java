@@ -14,6 +14,8 @@ import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.model.dense.ForwardPass;
 import dev.tuvalu.model.dense.InputBlock;
 import dev.tuvalu.model.dense.InputGradients;
+import dev.tuvalu.model.late.LateLabelLimiter;
+import dev.tuvalu.model.late.TrainedRows;
 import dev.tuvalu.model.row.RowGradients;
 import dev.tuvalu.model.row.RowIndexes;
 import dev.tuvalu.model.row.RowOptimizer;
@@ -57,6 +59,8 @@ public final class TrainingBatch {
     private final BatchKeys batchKeys;
     private final KeyBatch keys;
     private final RowIndexes rowIndexes;
+    private final TrainedRows trainedRows;
+    private final LateLabelLimiter limiter;
     private final SwipeCollector swipeCollector;
     private final EventLabels labels = new EventLabels();
 
@@ -68,7 +72,13 @@ public final class TrainingBatch {
     private int denseStride = 1;
     private ByteString embeddingSeeds = ByteString.EMPTY;
 
+    /** Creates the only batch of a worker. */
     public TrainingBatch(Schema schema, ModelSettings settings) {
+        this(schema, settings, new LateLabelLimiter(schema.getObjectiveCount()));
+    }
+
+    public TrainingBatch(Schema schema, ModelSettings settings, LateLabelLimiter limiter) {
+        this.limiter = limiter;
         this.schema = schema;
         featureCount = schema.getFeatureCount();
         canRepeatRows = schema.getMaxIdsPerEvent() > featureCount
@@ -87,6 +97,7 @@ public final class TrainingBatch {
         batchKeys = new BatchKeys(schema, trainedIdLimits);
         keys = batchKeys.getKeys();
         rowIndexes = batchKeys.getRowIndexes();
+        trainedRows = new TrainedRows(keys, rows, rowIndexes, trainedIdLimits);
         swipeCollector = new SwipeCollector(schema, settings);
         probabilities = new float[schema.getObjectiveCount()][0];
     }
@@ -126,6 +137,11 @@ public final class TrainingBatch {
         return rows;
     }
 
+    /** Returns whether the caller must also fill the event counts of {@link #getRows}. */
+    public boolean needsEventCounts() {
+        return labels.countLateEvents() > 0;
+    }
+
     public RowIndexes getRowIndexes() {
         return rowIndexes;
     }
@@ -145,7 +161,8 @@ public final class TrainingBatch {
         embeddingSeeds = network.getEmbeddingSeeds();
         optimizer.setEmbeddingSeeds(embeddingSeeds);
         denseGradient.clear();
-        isWeighted = backward.normalizeWeights(network, labels) || canRepeatRows;
+        limiter.startBatch(trainedRows);
+        isWeighted = backward.normalizeWeights(network, labels, limiter) || canRepeatRows;
         rowGradients.growTo(keys.getSize());
         for (int shard = 0; shard < schema.shardCount(); shard++) {
             rowGradients.clearRows(getShardStart(shard), batchKeys.getTrainedEnd(shard));
@@ -214,7 +231,7 @@ public final class TrainingBatch {
         for (int event = 0; event < labels.getSize(); event++) {
             for (int feature = 0; feature < featureCount; feature++) {
                 int end = rowIndexes.getStart(feature, event + 1);
-                for (int index = getTrainedStart(feature, event); index != end; index++) {
+                for (int index = trainedRows.getStart(feature, event); index != end; index++) {
                     if (latestEventOfRow[indexes[index]] != event) {
                         latestEventOfRow[indexes[index]] = event;
                         rowGradients.countEvent(indexes[index]);
@@ -229,7 +246,7 @@ public final class TrainingBatch {
         boolean[] presence = rows.getPresence();
         for (int event = first; event < first + count; event++) {
             int end = rowIndexes.getStart(feature, event + 1);
-            for (int index = getTrainedStart(feature, event); index != end; index++) {
+            for (int index = trainedRows.getStart(feature, event); index != end; index++) {
                 int row = indexes[index];
                 if (!presence[row]) {
                     optimizer.initializeRow(keys.getFeature(row), keys.getId(row), initialRow, 0);
@@ -238,12 +255,5 @@ public final class TrainingBatch {
                 }
             }
         }
-    }
-
-    /** Returns the offset of an event's first row index that gets a gradient. */
-    private int getTrainedStart(int feature, int event) {
-        return Math.max(
-                rowIndexes.getStart(feature, event),
-                rowIndexes.getStart(feature, event + 1) - trainedIdLimits[feature]);
     }
 }

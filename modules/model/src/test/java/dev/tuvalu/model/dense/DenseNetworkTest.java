@@ -167,7 +167,7 @@ class DenseNetworkTest {
         labels.add(label, 0, weight);
         var gradient = new DenseGradient(MODEL.schema(), MODEL.settings());
         gradient.addEvents(1, 1);
-        gradient.getLabelWeights().addEvents(labels);
+        gradient.getLabelWeights().addEvents(labels, new LabelWeights(1));
         return gradient.encode();
     }
 

@@ -38,7 +38,12 @@ public final class MemoryRowReader {
                 tables[shard] = view.table();
             }
         }
-        reader.readRows(tables, read.getKeys(), read.getRows(), versions, /* withEventCounts= */ false);
+        reader.readRows(
+                tables,
+                read.getKeys(),
+                read.getRows(),
+                versions,
+                read.getOptions().withEventCounts());
         for (int shard = 0; shard < tables.length; shard++) {
             ShardTable table = tables[shard];
             tables[shard] = null;

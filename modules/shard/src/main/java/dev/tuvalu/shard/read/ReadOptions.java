@@ -18,6 +18,7 @@ public record ReadOptions(
         Token minToken, Duration maxWait, boolean allowStale, boolean withEventCounts, boolean quantized) {
     public static final ReadOptions DEFAULT = new ReadOptions(Token.EMPTY, Duration.ZERO, false, false, false);
     public static final ReadOptions QUANTIZED = new ReadOptions(Token.EMPTY, Duration.ZERO, false, false, true);
+    static final ReadOptions QUANTIZED_WITH_COUNTS = new ReadOptions(Token.EMPTY, Duration.ZERO, false, true, true);
 
     /** No log reaches this offset. */
     private static final Token UNREACHABLE_TOKEN = Token.of(0, Long.MAX_VALUE);

@@ -101,9 +101,12 @@ public final class RowRead {
     }
 
     /** Starts a worker's read, for which a peer omits the dense network if it is that of the previous one. */
-    public void beginPull(long nowNanos) {
+    public void beginPull(boolean withEventCounts, long nowNanos) {
         DenseNetwork heldNetwork = network;
-        begin(ReadOptions.QUANTIZED, /* withDenseNetwork= */ true, nowNanos);
+        begin(
+                withEventCounts ? ReadOptions.QUANTIZED_WITH_COUNTS : ReadOptions.QUANTIZED,
+                /* withDenseNetwork= */ true,
+                nowNanos);
         network = heldNetwork;
     }
 

@@ -11,6 +11,7 @@ import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.FreshnessStage;
 import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.late.LateLabelLimiter;
 import dev.tuvalu.model.learning.QualityMonitor;
 import dev.tuvalu.model.learning.TrainingBatch;
 import dev.tuvalu.shard.LogPosition;
@@ -46,7 +47,7 @@ final class BatchPipeline {
     /** The reusable buffers of one batch, and its result. */
     private final class Batch {
         final ModelSettings modelSettings = context.modelSettings();
-        final TrainingBatch training = new TrainingBatch(context.getSchema(), modelSettings);
+        final TrainingBatch training = new TrainingBatch(context.getSchema(), modelSettings, limiter);
         final RowRead read = new RowRead(context.getSchema(), training.getKeys(), training.getRows());
 
         /** The buffers never shrink, so a batch is reused only under the same limit. */
@@ -61,6 +62,7 @@ final class BatchPipeline {
     private final EventFeed feed;
     private final GradientPusher pusher;
     private final QualityMonitor quality;
+    private final LateLabelLimiter limiter;
     private final MemoryRowReader localRowReader;
     private final PeerRowReader rowReader;
 
@@ -83,7 +85,13 @@ final class BatchPipeline {
 
     /** Creates a pipeline whose feed starts at the pusher's end offset. */
     BatchPipeline(
-            TrainerContext context, EventLoop scope, EventFeed feed, GradientPusher pusher, QualityMonitor quality) {
+            TrainerContext context,
+            EventLoop scope,
+            EventFeed feed,
+            GradientPusher pusher,
+            QualityMonitor quality,
+            LateLabelLimiter limiter) {
+        this.limiter = limiter;
         this.context = context;
         this.scope = scope;
         this.feed = feed;
@@ -189,7 +197,7 @@ final class BatchPipeline {
         if (events.getSize() == 0) {
             batch.range = range;
         } else {
-            batch.read.beginPull(startNanos);
+            batch.read.beginPull(batch.training.needsEventCounts(), startNanos);
             // In a task of its own, so that a backlog's pushes leave between its batches.
             scope.execute(() -> pullRows(batch, range));
         }

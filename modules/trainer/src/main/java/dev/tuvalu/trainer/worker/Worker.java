@@ -8,8 +8,10 @@ import dev.tuvalu.core.proto.EventMessage;
 import dev.tuvalu.core.proto.EventRequest;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.Scope;
+import dev.tuvalu.model.late.LateLabelLimiter;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.trainer.TrainerContext;
+import dev.tuvalu.trainer.proto.RestoreState;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,8 @@ public final class Worker {
     private final Consumer<Worker> onMismatch;
     private final GradientPusher pusher;
     private final StreamClient<EventRequest, EventMessage> events;
+    private final LateLabelLimiter limiter;
+    private RestoreState restoreState = RestoreState.getDefaultInstance();
     private @Nullable BatchPipeline pipeline;
     private boolean started;
     private volatile long trainedOffset;
@@ -47,6 +51,7 @@ public final class Worker {
         this.scope = new Scope(loop);
         this.quality = quality;
         this.onMismatch = onMismatch;
+        this.limiter = new LateLabelLimiter(context.getSchema().getObjectiveCount());
         this.pusher = new GradientPusher(context, partition, scope, this::handleProgress, this::requestReplacement);
         this.events = new StreamClient<>(
                 scope, context.cluster(), IngestMethods.FOLLOW_EVENTS, this::handleEvents, this::retryEvents);
@@ -93,6 +98,10 @@ public final class Worker {
             return;
         }
         quality.observeRestoreState(pusher.getRestoreState());
+        if (!restoreState.equals(pusher.getRestoreState())) {
+            restoreState = pusher.getRestoreState();
+            limiter.clear();
+        }
         if (trainedOffset > endPosition.get().offset()) {
             // Another worker has trained the next entries, which may be truncated by now.
             requestReplacement();
@@ -112,7 +121,7 @@ public final class Worker {
                 partition,
                 pusher.getEndPosition().orElseThrow().offset(),
                 trainedOffset);
-        pipeline = new BatchPipeline(context, events.getAttempt(), feed, pusher, quality.getMonitor());
+        pipeline = new BatchPipeline(context, events.getAttempt(), feed, pusher, quality.getMonitor(), limiter);
     }
 
     private void retryEvents() {

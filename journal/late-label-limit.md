@@ -1,0 +1,55 @@
+# A limit for late labels
+
+A late label's gradient is constant. Current zeros oppose it in steady traffic. After a burst, or for a clip that is no longer shown, nothing did, and [predictions rose to 1](bugs/late-labels-diverged.md).
+Positive labels alone say nothing about a rate, so any remedy needs the number of their swipes. A row has it as its committed event count, which a worker could already pull.
+
+## The rule
+
+Each worker keeps statistics for all events, and for up to 4,096 rows per objective that have late labels.
+
+1. A swipe earns a credit of 1.5 times its prediction. A late label within the credit is trained as before.
+2. Beyond it, the event's row with the fewest events compares its recent late events' predictions with its counted rate: its swipes' mean prediction, plus the unpredicted labels over its event count.
+3. From a ratio of 1.5, the label's error is multiplied by `1 - ratio^2`, at least -1. That loss has its minimum at the counted rate.
+4. After an outage the rows' mean predictions are too low, so the rate of all events replaces theirs.
+
+A surplus that lasts for 30,000 batches with swipes counts as a real change. No test reaches that. The other constants were chosen on KuaiRand, and the limit of -1 also on the synthetic events.
+
+## Results
+
+These are single runs of the real model in one process, with the manual's eight features. A figure is the mean prediction over the rate. The synthetic events have strong interactions, and were first run after the design was fixed.
+
+| Case | Before | KuaiRand | Synthetic |
+|---|---|---|---|
+| Viral clip with 30,000 impressions and 5% likes, 2,000 events a step | 20 | 1.49 | 1.61 |
+| 20 events a step | 20 | 1.34 | **2.44** |
+| Four workers | 12 | 0.99 | 1.14 |
+| A new worker before the likes | 20 | 1.06 | 1.60 |
+| The clip's rate is 0.5%, below the mean | 15 | **4.2** | **6.7** |
+| Burst after 20,000 events: watch time, `long_view`, like | 3.5, 3.1, 53 | 0.93, 0.87, 0.73 | 1.13, 0.98, 0.87 |
+| 20 events a step | 0.02, 3.1, 55 | 0.96, 1.00, 0.96 | 1.03, 1.03, 0.86 |
+| Four workers | 1.4, 3.1, 4.8 | 0.91, 0.82, 0.85 | 1.04, 0.77, 1.29 |
+| Four workers, with swipes in the burst | 1.0, 2.9, 2.9 | 1.02, 1.00, 1.19 | 1.01, 1.10, **2.11** |
+| A new worker before the burst | 2.4, 3.1, 53 | 1.02, **0.25, 0.30** | 1.04, **0.22, 0.34** |
+| Only watch time is late | 13, 2.3, 2.7 | 0.84, 1.05, 1.19 | 0.98, **1.38, 1.29** |
+| AUC with a late batch after every four; 0.722 without late labels | 0.688 | **0.708** | |
+| AUC with 78% of the labels 300 events late; 0.727 without | 0.726 | 0.726 | |
+
+The limit has a cost when late labels begin after 60,000 events of zeros: likes then had 0.81 of their rate and an AUC of 0.79, against 1.29 and 0.81 without it.
+Other clips have 0.5 to 0.95 of their like rate in the viral cases, which begin in that way.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Only dropping surplus labels, without a reversed error | An overshoot stays: the viral clip reached 1 at 20 events a step. |
+| Giving surplus labels real curvature | A row divides its evidence by the objectives' curvatures, so the other objectives had none: likes were 3.3 times too high. |
+| A credit factor of 1.2 or 1.1 | Timely likes were 7% or 16% too low. |
+| Keeping old credit | A burst spends it: 2.7 to 3.0. |
+| Limiting from a ratio of 1 | With four workers and separate late batches, the AUC fell from 0.70 to 0.68. |
+| The geometric mean of the predictions for all events | Positive events have higher predictions than swipes, so likes ended at 0.5. |
+| Counting only the objective's own events to estimate the number of workers | Another objective's burst inflated a row's rate: likes were up to 6 times too high. |
+| The largest row's count as that of all events | After a failover, a model without a common row still rose to 1. |
+
+## Left to try
+
+The dense network could store each objective's long-run rate, which would survive a failover and be the same for all workers. That changes its format. The scales still cannot learn from late labels.

@@ -1,0 +1,232 @@
+package dev.tuvalu.model.learning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.typesafe.config.Config;
+import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.table.TableSettings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Trains synthetic swipes whose positive labels arrive without accompanying swipes. */
+class LateLabelLimitTest {
+    private static final Config CONFIG =
+            TestTrainer.parseConfig("cluster.shards = 1, model.objectives = [finish, like]");
+    private static final Schema SCHEMA = Schema.fromConfig(CONFIG);
+    private static final ModelSettings SETTINGS = ModelSettings.fromConfig(CONFIG);
+    private static final int FINISH = 0;
+    private static final int LIKE = 1;
+    private static final int VIRAL_CLIP = 900_000;
+    private static final double VIRAL_RATE = 0.1;
+
+    private record Event(int user, int clip, int positiveMask, int omittedMask, float weight) {
+        boolean isPositive(int objective) {
+            return (positiveMask >> objective & 1) == 1;
+        }
+    }
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final LocalModel model = new LocalModel(SCHEMA, SETTINGS, TableSettings.fromConfig(CONFIG));
+    private final EventBatch batch = new EventBatch(SCHEMA);
+    private TrainingBatch[] workers = createWorkers(1);
+    private float weight = 1;
+
+    @AfterEach
+    void closeModel() {
+        model.close();
+    }
+
+    @ParameterizedTest(name = "{0} events a step, {1} workers, failover {2}, weight {3}")
+    @CsvSource({"20, 1, false, 1", "2000, 1, false, 1", "500, 4, false, 1", "500, 1, true, 1", "500, 1, false, 300"})
+    void aViralClipHasItsRateAfterItsLateLikes(
+            int stepEvents, int workerCount, boolean hasFailover, float eventWeight) {
+        workers = createWorkers(workerCount);
+        weight = eventWeight;
+        trainEvents(drawSwipes(20_000), 500);
+        List<Event> viralSwipes =
+                Stream.generate(this::drawViralSwipe).limit(15_000).toList();
+        trainEvents(mixEvents(removeLabels(viralSwipes, LIKE), drawSwipes(5_000)), stepEvents);
+        trainEvents(drawSwipes(10_000), stepEvents);
+        if (hasFailover) {
+            workers = createWorkers(workerCount);
+        }
+
+        trainEvents(mixEvents(listLateEvents(viralSwipes, LIKE), drawSwipes(10_000)), stepEvents);
+
+        assertThat(measureCalibration(viralSwipes, LIKE)).isBetween(0.5, 2.0);
+    }
+
+    @ParameterizedTest(name = "{0} events a step, {1} workers, {2} swipes in the burst")
+    @CsvSource({"20, 1, 0", "250, 1, 0", "250, 4, 0", "500, 1, 4000"})
+    void aBurstOfLateLabelsRestoresThePredictions(int stepEvents, int workerCount, int swipeCount) {
+        workers = createWorkers(workerCount);
+        List<Event> lateEvents = trainOutage(stepEvents);
+
+        trainEvents(mixEvents(lateEvents, drawSwipes(swipeCount)), stepEvents);
+
+        assertCalibratedAfterBurst();
+    }
+
+    @Test
+    void aBurstAfterAFailoverRaisesNoPredictionAboveItsRate() {
+        trainBurstAfterFailover(0);
+
+        assertThat(measureCalibration(drawSwipes(10_000), FINISH)).isLessThan(1.5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A new worker does not know the rate from before the outage",
+            withExceptions = AssertionError.class)
+    void aBurstAfterAFailoverRestoresThePredictions() {
+        trainBurstAfterFailover(150_000);
+
+        assertCalibratedAfterBurst();
+    }
+
+    @Test
+    void lateLabelsOfAnObjectiveThatHadOnlyZerosReachTheirRate() {
+        trainEvents(removeLabels(drawSwipes(20_000), FINISH), 500);
+
+        for (int step = 0; step < 300; step++) {
+            List<Event> swipes = drawSwipes(200);
+            trainEvents(mixEvents(removeLabels(swipes, FINISH), listLateEvents(swipes, FINISH)), 1000);
+        }
+
+        assertThat(measureCalibration(drawSwipes(10_000), FINISH)).isBetween(0.85, 1.15);
+    }
+
+    @Test
+    void oneWeightOfAMillionLeavesOtherPredictionsCalibrated() {
+        trainEvents(drawSwipes(30_000), 500);
+
+        trainEvents(mixEvents(List.of(new Event(7_000_000, 7_000_000, 1 << LIKE, 0, 1e6f)), drawSwipes(499)), 500);
+        trainEvents(drawSwipes(2_000), 500);
+
+        List<Event> probes = drawSwipes(20_000);
+        assertThat(measureCalibration(probes, FINISH)).isBetween(0.8, 1.25);
+        assertThat(measureCalibration(probes, LIKE)).isBetween(0.8, 1.25);
+    }
+
+    private void trainBurstAfterFailover(int earlierSwipeCount) {
+        trainEvents(drawSwipes(earlierSwipeCount), 500);
+        List<Event> lateEvents = trainOutage(250);
+        workers = createWorkers(1);
+        trainEvents(lateEvents, 250);
+    }
+
+    /** Returns the late events that the outage has held back. */
+    private List<Event> trainOutage(int stepEvents) {
+        trainEvents(drawSwipes(40_000), 500);
+        List<Event> swipes = drawSwipes(15_000);
+        trainEvents(removeLabels(swipes, FINISH), stepEvents);
+        return listLateEvents(swipes, FINISH);
+    }
+
+    private void assertCalibratedAfterBurst() {
+        List<Event> probes = drawSwipes(20_000);
+        assertThat(measureCalibration(probes, FINISH)).isBetween(1 / 1.5, 1.5);
+        assertThat(measureCalibration(probes, LIKE)).isBetween(1 / 1.2, 1.2);
+    }
+
+    private static TrainingBatch[] createWorkers(int count) {
+        var created = new TrainingBatch[count];
+        Arrays.setAll(created, _ -> new TrainingBatch(SCHEMA, SETTINGS));
+        return created;
+    }
+
+    private List<Event> drawSwipes(int count) {
+        return Stream.generate(() -> {
+                    int user = random.nextInt(1 + random.nextInt(3000));
+                    int clip = random.nextInt(1 + random.nextInt(2000));
+                    double logit = 0.6 * new SplittableRandom(user).nextGaussian()
+                            + 0.6 * new SplittableRandom(~clip).nextGaussian();
+                    return new Event(user, clip, drawLabel(logit - 0.8) | drawLabel(logit - 3.5) << LIKE, 0, weight);
+                })
+                .limit(count)
+                .toList();
+    }
+
+    private Event drawViralSwipe() {
+        int like = random.nextDouble() < VIRAL_RATE ? 1 : 0;
+        return new Event(random.nextInt(3000), VIRAL_CLIP, drawLabel(-0.8) | like << LIKE, 0, weight);
+    }
+
+    private int drawLabel(double logit) {
+        return random.nextDouble() < 1 / (1 + Math.exp(-logit)) ? 1 : 0;
+    }
+
+    private static List<Event> removeLabels(List<Event> swipes, int objective) {
+        return swipes.stream()
+                .map(swipe ->
+                        new Event(swipe.user, swipe.clip, swipe.positiveMask & ~(1 << objective), 0, swipe.weight))
+                .toList();
+    }
+
+    private static List<Event> listLateEvents(List<Event> swipes, int objective) {
+        return swipes.stream()
+                .filter(swipe -> swipe.isPositive(objective))
+                .map(swipe -> new Event(swipe.user, swipe.clip, 1 << objective, 0b11 & ~(1 << objective), swipe.weight))
+                .toList();
+    }
+
+    private List<Event> mixEvents(List<Event> first, List<Event> second) {
+        var events = new ArrayList<>(first);
+        events.addAll(second);
+        Collections.shuffle(events, random);
+        return events;
+    }
+
+    private void trainEvents(List<Event> events, int stepEvents) {
+        for (List<Event> step : Lists.partition(events, stepEvents)) {
+            TrainingBatch worker = workers[random.nextInt(workers.length)];
+            computeGradients(worker, step);
+            ByteString denseGradient = worker.encodeDenseGradient();
+            model.commitRowStep(0, List.of(worker.encodeGradients(0)));
+            model.commitDenseStep(List.of(denseGradient));
+        }
+    }
+
+    /** Returns the mean prediction over the mean label. */
+    private double measureCalibration(List<Event> swipes, int objective) {
+        var probe = new TrainingBatch(SCHEMA, SETTINGS);
+        var monitor = new QualityMonitor(SCHEMA.getObjectiveCount());
+        computeGradients(probe, swipes);
+        probe.recordPredictions(monitor);
+        Quality quality = monitor.getQuality(objective);
+        return quality.meanPrediction() / quality.positiveRate();
+    }
+
+    /** Only late events omit a label. */
+    private void computeGradients(TrainingBatch worker, List<Event> events) {
+        batch.clear();
+        for (Event event : events) {
+            long[] ids = {
+                event.user, event.clip, event.clip == VIRAL_CLIP ? VIRAL_CLIP : event.clip % 397, event.clip % 16
+            };
+            for (int feature = 0; feature < ids.length; feature++) {
+                batch.addId(feature, ids[feature]);
+            }
+            batch.finishEvent(event.positiveMask, event.omittedMask, event.weight);
+            if (event.omittedMask != 0) {
+                batch.getEventLabels().markAsLate(batch.getSize() - 1);
+            }
+        }
+        worker.prepareEvents(batch);
+        model.readRows(worker.getKeys(), worker.getRows(), worker.needsEventCounts());
+        worker.computeGradients(model.getNetwork());
+    }
+}
