@@ -43,6 +43,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [The stored schema and the new inputs](feature-schema.md)
 - [Event weights](event-weights.md)
 - [Amounts, late labels and ranking](labels.md)
+- [A limit for late labels](late-label-limit.md)
 - [Three skips as replicated records](skip-records.md)
 - [The order of swipes without a trusted clock](swipe-order.md)
 - [Three skips of a category](skip-runs.md)
