@@ -57,3 +57,18 @@ A replica cannot refuse the demotions that trainers commit. At one per ten rows 
 
 One machine cannot answer whether replicas of 16 GiB, whose kernel and network tunnel also take memory, keep 3% free for ten minutes after their first demotion, and whether one of them comes back after a kill.
 The smallest cluster that showed the bug has 94 cores.
+
+Commit `21afbd60` ran with default flags on 3 coordinators and 12 storage nodes of two cores, and 2 ingest nodes, 8 trainers, 3 replicas and 3 generators of four, once. The load was 198M rows and 1M events/s,
+with 25,000 new IDs/s and 12,000 requests/s for 360 s, and then 8,333 and 15,000 for 500 s. It ended 11 minutes after the first demotion. Both audits passed, and the kernel killed no process. That commit's skip records still had 136 bytes.
+
+| Least available memory, MiB | Of | Result |
+|---|--:|--:|
+| Replica | 16,062 | 725, or 4.5% |
+| Trainer | 16,062 | 4,912 |
+| Ingest node | 16,062 | 7,957 |
+| Storage node | 8,010 | 6,731 |
+
+A replica's cache grew to about 800 MiB, and then shrank to 517 as its skip records grew to 235 and its other memory to 610. One replica was killed 6 minutes after the first demotion, and loaded the model again under the load.
+
+**The latency bounds did not hold.** For 40 s from the first demotion, freshness exceeded 5 s, and on the replica with the most steal 30 s; 2,132 requests failed. While two replicas served all requests and donated the model,
+11% of the second run's requests were refused, and freshness probes failed for 280 s. `5f1c16d4` never got that far, so there is no comparison for the second part. Its first demotion had a freshness of up to 10 s.

@@ -6,4 +6,4 @@ They logged every library's INFO lines to standard output, without rotation.
 BookKeeper's jar has a `log4j2.xml` too, and the JVM expands `lib/*` in the directory's order. On ext4 that order follows a hash of the names,
 so it changes with the version, and with each file system's hash seed. Earlier releases had this defect on some machines.
 
-`bin/tuvalu` now puts its own jar first. `CommandLineIT.usesItsOwnLogConfigurationInAnyDirectoryOrder` tests it.
+The first fix put Tuvalu's jar first in `bin/tuvalu`, which left the bug in every other program that uses `lib/*`. The configuration now has a name of its own, which `log4j2.component.properties` selects. `CommandLineIT.usesItsOwnLogConfigurationInAnyDirectoryOrder` tests it.
