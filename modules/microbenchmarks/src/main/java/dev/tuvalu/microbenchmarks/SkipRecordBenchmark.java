@@ -61,7 +61,8 @@ public final class SkipRecordBenchmark {
             Stream.of(owners, standbys, replicas).forEach(copies -> copies.nanos = 0);
             for (int step = 0; step < ROUND_STEPS; step++) {
                 int shard = step % shardCount;
-                SwipeList swipes = drawSwipes(random, userCount / shardCount, SwipeTime.encodeExactTime(++version << 20));
+                SwipeList swipes =
+                        drawSwipes(random, userCount / shardCount, SwipeTime.encodeExactTime(++version << 20));
                 encodingNanos -= readCpuNanos();
                 SkipChanges changes =
                         encoder.encodeSwipes(owners.stores[shard], swipes, version, SkipRetention.UNLIMITED);

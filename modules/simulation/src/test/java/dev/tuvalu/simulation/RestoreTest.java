@@ -83,9 +83,14 @@ class RestoreTest {
         trainInBatches(fixture, 0, 2000);
         Path snapshot = fixture.takeSnapshot();
         Map<RowKey, RowValue> expected = fixture.readRows();
-        SimulatedNode smallReplica = fixture.scenario.cluster.addNode(Role.REPLICA, "table.max_memory=100000");
+        // An undersized replica counts only if every replica is undersized, and then also while it is down.
+        List<SimulatedNode> replicas = fixture.scenario.cluster.listNodes(Role.REPLICA);
+        replicas.forEach(replica -> replica.restartWithOverrides("table.max_memory=100000"));
         fixture.scenario.simulator.runFor(Duration.ofSeconds(5));
-        smallReplica.getProcess().crash();
+        replicas.getLast().getProcess().crash();
+        replicas.subList(0, replicas.size() - 1)
+                .forEach(replica -> replica.restartWithOverrides("table.max_memory=2000000"));
+        fixture.scenario.simulator.runFor(Duration.ofSeconds(5));
         assertThat(4 * fixture.scenario.cluster.getView().getPlacement().getShardRowCapacity())
                 .isLessThan(expected.size());
         trainInBatches(fixture, 2000, 4000);
