@@ -12,6 +12,7 @@ import dev.tuvalu.model.dense.DenseGradient;
  * @param maxBatchEvents the events of one batch of a worker
  * @param maxBatchIds the IDs of those events, unless the batch has one event
  * @param maxBatchesInFlight the batches that a worker computes at once. It falls first, because smaller batches split those of callers.
+ * @param eventWindowBytes the entries that a worker has received and not yet taken into a batch, beside one further entry
  * @param resendBufferBytes the uncommitted gradients at which a worker pauses
  * @param stallBufferBytes the gradients that a worker keeps for stalled shards
  * @param maxStepRows the changed rows at which a step takes no further gradients
@@ -20,12 +21,16 @@ public record TrainerBudget(
         int maxBatchEvents,
         int maxBatchIds,
         int maxBatchesInFlight,
+        int eventWindowBytes,
         long resendBufferBytes,
         long stallBufferBytes,
         long maxStepRows) {
     private static final int MAX_BATCHES_IN_FLIGHT = 4;
 
     private static final int MAX_BATCH_EVENTS = 8192;
+
+    private static final int MIN_EVENT_WINDOW_BYTES = 64 << 10;
+    private static final int MAX_EVENT_WINDOW_BYTES = 4 << 20;
 
     /** Every batch has a whole dense gradient. With fewer uncommitted ones, small batches cannot drain a backlog. */
     private static final int MIN_RESEND_DENSE_GRADIENTS = 2 * MAX_BATCHES_IN_FLIGHT;
@@ -35,6 +40,7 @@ public record TrainerBudget(
 
     // The divisors of the heap. The owners' queues mirror the resend buffers, so those count twice.
     private static final int HEAP_PER_BATCH_BUFFERS = 6;
+    private static final int HEAP_PER_EVENT_WINDOWS = 16;
     private static final int HEAP_PER_RESEND_BUFFERS = 24;
     private static final int HEAP_PER_STALL_BUFFERS = 8;
     private static final int HEAP_PER_STEP_BUFFERS = 12;
@@ -63,6 +69,7 @@ public record TrainerBudget(
                 Math.min(MAX_BATCH_EVENTS, batchIdCount / schema.getScalarIdsPerEvent()),
                 batchIdCount,
                 Math.clamp(inFlightStepBytes / rowBytes / batchIdCount, 1, MAX_BATCHES_IN_FLIGHT),
+                Math.clamp(workerHeapBytes / HEAP_PER_EVENT_WINDOWS, MIN_EVENT_WINDOW_BYTES, MAX_EVENT_WINDOW_BYTES),
                 Math.min(resendBufferBytes, workerHeapBytes / HEAP_PER_RESEND_BUFFERS),
                 workerHeapBytes / HEAP_PER_STALL_BUFFERS,
                 Math.max(1, stepBytes / rowBytes));

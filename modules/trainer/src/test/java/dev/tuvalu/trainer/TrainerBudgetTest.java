@@ -28,4 +28,20 @@ final class TrainerBudgetTest {
         assertThat(budget.maxBatchEvents()).isEqualTo(8192);
         assertThat(budget.maxBatchesInFlight()).isEqualTo(expectedBatchCount);
     }
+
+    @ParameterizedTest
+    @CsvSource({"1, 4194304", "24, 4194304", "128, 786432", "1024, 98304"})
+    void eventWindowsTakeAtMostASixteenthOfTheHeap(int workerCount, int expectedWindowBytes) {
+        Config config = ConfigFactory.defaultReference();
+
+        TrainerBudget budget = TrainerBudget.divideHeap(
+                SMALLEST_DEFAULT_HEAP_BYTES,
+                TrainerSettings.fromConfig(config),
+                ModelSettings.fromConfig(config),
+                Schema.fromConfig(config),
+                workerCount,
+                4);
+
+        assertThat(budget.eventWindowBytes()).isEqualTo(expectedWindowBytes);
+    }
 }

@@ -12,6 +12,7 @@ import dev.tuvalu.core.storage.EventEntryCodec;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * #getCommittedOffset} on are provisional, and void if the stream ends. Confined to its loop.
  */
 final class EventFeed {
-    private static final int WINDOW_BYTES = 4 << 20;
     private static final int CREDITS_PER_WINDOW = 4;
 
     /** {@code predecessors} covers the {@code after_offsets} of the entry's batches. */
@@ -41,11 +41,15 @@ final class EventFeed {
     }
 
     private final StreamClient<EventRequest, EventMessage> stream;
+    private final IntSupplier windowBytes;
     private final Deque<QueuedEntry> queue = new ArrayDeque<>();
     private long committedOffset;
     private BatchSize queuedSize = BatchSize.ZERO;
     private int queuedRangeStartCount;
-    private int consumedBytes;
+
+    /** The credit that the leader was given, less the removed entries. It is negative after an entry that exceeded it. */
+    private int grantedBytes;
+
     private long trainedOffset;
 
     EventFeed(
@@ -53,15 +57,18 @@ final class EventFeed {
             String leader,
             int partition,
             long fromOffset,
-            long trainedOffset) {
+            long trainedOffset,
+            IntSupplier windowBytes) {
         this.stream = stream;
+        this.windowBytes = windowBytes;
+        this.grantedBytes = windowBytes.getAsInt();
         this.trainedOffset = trainedOffset;
         stream.open(
                 leader,
                 EventRequest.newBuilder()
                         .setPartition(partition)
                         .setFromOffset(fromOffset)
-                        .setCreditBytes(WINDOW_BYTES)
+                        .setCreditBytes(grantedBytes)
                         .setTrainedOffset(trainedOffset)
                         .build());
     }
@@ -102,8 +109,8 @@ final class EventFeed {
         QueuedEntry queued = queue.remove();
         queuedSize = queuedSize.subtractSize(queued.size());
         queuedRangeStartCount -= queued.startsRange() ? 1 : 0;
-        consumedBytes += queued.sizeBytes();
-        if (consumedBytes >= WINDOW_BYTES / CREDITS_PER_WINDOW) {
+        grantedBytes -= queued.sizeBytes();
+        if (computeFreeBytes() >= windowBytes.getAsInt() / CREDITS_PER_WINDOW) {
             sendRequest();
         }
     }
@@ -116,12 +123,18 @@ final class EventFeed {
         }
     }
 
+    /** The window shrinks when the trainer gets further workers. */
+    private int computeFreeBytes() {
+        return Math.max(0, windowBytes.getAsInt() - grantedBytes);
+    }
+
     private void sendRequest() {
+        int creditBytes = computeFreeBytes();
+        grantedBytes += creditBytes;
         stream.send(EventRequest.newBuilder()
-                .setCreditBytes(consumedBytes)
+                .setCreditBytes(creditBytes)
                 .setTrainedOffset(trainedOffset)
                 .build());
-        consumedBytes = 0;
     }
 
     private static Token mergePredecessors(List<StoredBatch> batches) {

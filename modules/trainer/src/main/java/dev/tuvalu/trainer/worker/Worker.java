@@ -120,7 +120,8 @@ public final class Worker {
                 getLeader(),
                 partition,
                 pusher.getEndPosition().orElseThrow().offset(),
-                trainedOffset);
+                trainedOffset,
+                () -> pusher.getBudget().eventWindowBytes());
         pipeline = new BatchPipeline(context, events.getAttempt(), feed, pusher, quality.getMonitor(), limiter);
     }
 
