@@ -53,7 +53,10 @@ class CommandLineIT {
     @Test
     void refusesAnArgumentThatTheLocaleCannotDecode() throws IOException {
         var builder = new ProcessBuilder(
-                "bash", "-c", "\"$0\" replay events.csv --dir feed --replay-id $'m\\xc3\\xa4rz'", CommandResult.LAUNCHER.toString());
+                "bash",
+                "-c",
+                "\"$0\" replay events.csv --dir feed --replay-id $'m\\xc3\\xa4rz'",
+                CommandResult.LAUNCHER.toString());
         builder.environment().put("LC_ALL", "C");
 
         CommandResult result = runProcess(builder);
