@@ -12,6 +12,7 @@ import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.loadgen.audit.Visibility;
 import dev.tuvalu.loadgen.connection.ClusterConnection;
 import java.time.Duration;
@@ -81,6 +82,23 @@ class OperationSenderTest {
             response.complete(createRowsResponse(true).join());
         }
         assertThat(check).isCompleted();
+    }
+
+    @Test
+    void checksEveryShardIfTheFirstFeatureUsesAnotherTable() {
+        var topology = Topology.newBuilder().setShardCount(16);
+        topology.addFeaturesBuilder().setName("history").setTable("clip");
+        topology.addFeaturesBuilder().setName("user");
+        topology.addFeaturesBuilder().setName("clip");
+        var visibility = new Visibility(Reflection.newProxy(ClusterConnection.class, (_, _, _) -> topology.build()));
+
+        var request = visibility.createEveryShardRequest("token", Duration.ZERO);
+
+        assertThat(request.getFeature()).isEqualTo("history");
+        assertThat(request.getIdsList())
+                .map(id -> KeyBatch.selectShard(KeyBatch.hashKey(2, id), 16))
+                .hasSize(16)
+                .doesNotHaveDuplicates();
     }
 
     private static void sendOperations(OperationSender sender) {

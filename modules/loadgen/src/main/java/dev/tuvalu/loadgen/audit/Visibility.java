@@ -4,6 +4,7 @@ import static dev.tuvalu.loadgen.connection.Calls.checkAvailable;
 import static dev.tuvalu.loadgen.connection.Calls.retryUntilSuccess;
 import static dev.tuvalu.loadgen.connection.Calls.waitForResult;
 
+import com.google.common.collect.Iterables;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Column;
@@ -111,8 +112,14 @@ public final class Visibility {
     }
 
     private long findIdInShard(int shard) {
+        // A key's hash depends on its table, and the first feature may use that of another one.
+        String tableName = topology.getFeatures(0).getTable();
+        int table = tableName.isEmpty()
+                ? 0
+                : Iterables.indexOf(
+                        topology.getFeaturesList(), feature -> feature.getName().equals(tableName));
         return LongStream.iterate(0, id -> id + 1)
-                .filter(id -> KeyBatch.selectShard(KeyBatch.hashKey(0, id), topology.getShardCount()) == shard)
+                .filter(id -> KeyBatch.selectShard(KeyBatch.hashKey(table, id), topology.getShardCount()) == shard)
                 .findFirst()
                 .orElseThrow();
     }
