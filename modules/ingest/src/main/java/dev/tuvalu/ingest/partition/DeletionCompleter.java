@@ -1,5 +1,6 @@
 package dev.tuvalu.ingest.partition;
 
+import com.google.common.collect.Lists;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.core.proto.LoggedOperation;
@@ -7,6 +8,7 @@ import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.Scope;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -18,6 +20,9 @@ import java.util.function.Function;
 final class DeletionCompleter {
     /** A running call usually needs less, and a race with it costs only duplicates. */
     private static final Duration DELAY = Duration.ofMillis(500);
+
+    /** The deletions of a group run concurrently, and share their barrier rounds. */
+    private static final int MAX_GROUP_SIZE = 64;
 
     private final PartitionContext context;
     private final Scope scope;
@@ -38,47 +43,49 @@ final class DeletionCompleter {
 
     /** Called after each commit, and so with every heartbeat, which also repeats a failed attempt. */
     void startIfPending() {
-        if (!isRunning) {
-            state.deletions().findOldestAnnouncement().ifPresent(announcement -> {
-                isRunning = true;
-                scope.schedule(DELAY, () -> fencePartitions(announcement));
-            });
+        if (isRunning) {
+            return;
+        }
+        List<StoredBatch> announcements = state.deletions().listAnnouncements();
+        if (!announcements.isEmpty()) {
+            isRunning = true;
+            scope.schedule(
+                    DELAY,
+                    () -> completeGroups(
+                            Lists.partition(announcements, MAX_GROUP_SIZE).iterator()));
         }
     }
 
-    private void fencePartitions(StoredBatch announcement) {
+    private void completeGroups(Iterator<List<StoredBatch>> groups) {
+        if (!groups.hasNext()) {
+            isRunning = false;
+            startIfPending();
+            return;
+        }
+        CompletableFuture<?>[] completions =
+                groups.next().stream().map(this::completeDeletion).toArray(CompletableFuture<?>[]::new);
+        scope.onComplete(CompletableFuture.allOf(completions), _ -> completeGroups(groups), _ -> isRunning = false);
+    }
+
+    private CompletableFuture<?> completeDeletion(StoredBatch announcement) {
         Fingerprint deletion = PendingDeletions.getDeletionFingerprint(announcement);
         if (!state.deletions().contains(deletion)) {
-            finishAttempt();
-            return;
+            return CompletableFuture.completedFuture(null);
         }
-        scope.onComplete(
-                context.sequencer()
-                        .resumeDeletion(
-                                announcement, Token.of(context.partition(), state.getEndOffset()), context.partition()),
-                barrier -> appendDeletion(deletion, barrier),
-                _ -> isRunning = false);
+        return context.sequencer()
+                .resumeDeletion(announcement, Token.of(context.partition(), state.getEndOffset()), context.partition())
+                .thenComposeAsync(barrier -> appendDeletion(deletion, barrier), scope);
     }
 
-    private void appendDeletion(Fingerprint deletion, List<Long> barrier) {
+    private CompletableFuture<?> appendDeletion(Fingerprint deletion, List<Long> barrier) {
         if (!state.deletions().contains(deletion)) {
-            finishAttempt();
-            return;
+            return CompletableFuture.completedFuture(null);
         }
         StoredBatch batch = StoredBatch.newBuilder()
                 .setFingerprintHigh(deletion.high())
                 .setFingerprintLow(deletion.low())
                 .setOperation(LoggedOperation.newBuilder().addAllAfterOffsets(barrier))
                 .build();
-        scope.onComplete(
-                appendBatch.apply(
-                        AppendBatchRequest.newBuilder().setBatch(batch).build()),
-                _ -> finishAttempt(),
-                _ -> isRunning = false);
-    }
-
-    private void finishAttempt() {
-        isRunning = false;
-        startIfPending();
+        return appendBatch.apply(AppendBatchRequest.newBuilder().setBatch(batch).build());
     }
 }

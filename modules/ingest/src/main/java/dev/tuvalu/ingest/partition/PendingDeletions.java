@@ -10,7 +10,6 @@ import dev.tuvalu.ingest.proto.PartitionHeader;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** The committed announcements of one partition whose deletions are not committed yet. */
 public final class PendingDeletions {
@@ -35,8 +34,9 @@ public final class PendingDeletions {
         return announcementsByDeletion.containsKey(deletion);
     }
 
-    public Optional<StoredBatch> findOldestAnnouncement() {
-        return announcementsByDeletion.values().stream().findFirst();
+    /** The oldest is first. */
+    public List<StoredBatch> listAnnouncements() {
+        return List.copyOf(announcementsByDeletion.values());
     }
 
     boolean isFull() {
@@ -101,7 +101,7 @@ public final class PendingDeletions {
 
     public void writeHeader(PartitionHeader.Builder header) {
         if (!announcementsByDeletion.isEmpty()) {
-            header.setPendingAnnouncements(EventEntryCodec.encodeEntry(List.copyOf(announcementsByDeletion.values())));
+            header.setPendingAnnouncements(EventEntryCodec.encodeEntry(listAnnouncements()));
         }
     }
 }

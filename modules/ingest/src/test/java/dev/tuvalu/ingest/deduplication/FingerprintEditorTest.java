@@ -368,7 +368,7 @@ final class FingerprintEditorTest {
                 .orElse(List.of());
         deletions.addBatches(removals);
 
-        assertThat(deletions.findOldestAnnouncement()).isEmpty();
+        assertThat(deletions.listAnnouncements()).isEmpty();
         assertThat(removals).map(BatchEncoder::getFingerprint).doesNotContain(deletion);
     }
 

@@ -35,10 +35,7 @@ final class DeletionCompleterTest {
             "cluster.partitions = 2, ingest { checkpoint_interval = 1s, retry_horizon = 40s }, log.ledger_max_age = 1s");
     private final RowOperation deletion =
             RowOperations.createDeletion(cluster.client.getContext().schema(), REQUEST);
-    private final int partition = (int) Long.remainderUnsigned(
-            Fingerprint.computeForOperation(REQUEST.getBatchId(), deletion.toByteString())
-                    .high(),
-            2);
+    private final int partition = selectPartition(REQUEST);
     private final Node leader = cluster.nodes.get(partition);
     private final Node stalledLeader = cluster.nodes.get(1 - partition);
     private final Node caller = cluster.nodes.get(2);
@@ -106,6 +103,37 @@ final class DeletionCompleterTest {
         cluster.runForMillis(5000);
 
         assertDeletedOnce();
+    }
+
+    @Test
+    void leaderCompletesManyDeletionsWithinTwoSeconds() {
+        List<DeleteRowsRequest> requests = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index ->
+                        REQUEST.toBuilder().setBatchId("erasure-" + index).build())
+                .filter(request -> selectPartition(request) == partition)
+                .limit(100)
+                .toList();
+        for (DeleteRowsRequest request : requests) {
+            var _ = caller.ingest.deleteRows(request);
+            cluster.runForMillis(50);
+            caller.process.crash();
+            caller.process.restart();
+            cluster.publishPlacement();
+            cluster.runForMillis(50);
+        }
+        assertThat(listOperations(RowOperation::hasAnnouncedKeys)).hasSize(101);
+
+        stalledLeader.gate.openPaths("/logs/");
+        cluster.runForMillis(2000);
+
+        assertThat(listOperations(RowOperation::hasDeletedKeys).size()).isEqualTo(101);
+    }
+
+    private int selectPartition(DeleteRowsRequest request) {
+        return (int) Long.remainderUnsigned(
+                Fingerprint.computeForOperation(request.getBatchId(), deletion.toByteString())
+                        .high(),
+                2);
     }
 
     private void resumeStalledPartition() {
