@@ -12,6 +12,12 @@ public final class Limits {
     public static final int MAX_SOURCE_STATE_BYTES = 1 << 20;
     public static final int MAX_UPDATED_SOURCES = 1000;
 
+    /** Keeps the header of a partition's checkpoint, which is one chunk, near 300 KB with the names of Kafka's sources. */
+    public static final int MAX_PARTITION_SOURCES = 4096;
+
+    /** Bounds the same header. A batch that starts below it may exceed it, so no batch is too large to be admitted. */
+    public static final long MAX_PARTITION_SOURCE_BYTES = 8 << 20;
+
     /** One action is one byte of a batch. */
     public static final int MAX_ACTION_NAMES = 256;
 

@@ -77,6 +77,13 @@ public final class SourceNames {
         return PLACEHOLDER.matcher(name).matches();
     }
 
+    /** Returns whether an update of the source {@code name} is stored in {@code partition}. */
+    public static boolean isUpdatedInPartition(String name, int partition, int partitionCount) {
+        return isPlaceholder(name)
+                || isLostOffsetsMarker(name)
+                || RoutingHash.computeForSource(name).selectPartition(partitionCount) == partition;
+    }
+
     /** Returns the same value for a name and for its placeholder. */
     public static Fingerprint getFingerprint(String name) {
         return isPlaceholder(name)

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
@@ -14,11 +17,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores while a connector runs. Each record of its source is one event, whose IDs equal its offset. */
@@ -187,6 +192,56 @@ class RestoredSourcesTest {
 
         assertThatThrownBy(() -> fixture.restoreSnapshot(snapshot, model, LifecycleFixture.DEFAULT_OPTIONS))
                 .hasMessageContaining("Stop its consumers");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresAPartitionThatIsFullOfLargeStates(boolean hasNewCluster) throws IOException {
+        fixture = new LifecycleFixture(directory, "cluster.partitions = 1");
+        addSources("small-", 20, 1);
+        addSources("large-", 8, Limits.MAX_SOURCE_STATE_BYTES);
+        List<Source> expected = fixture.createModel().listSources().getSourcesList();
+        snapshot = fixture.takeSnapshot();
+        if (hasNewCluster) {
+            fixture = new LifecycleFixture(directory, "cluster.partitions = 1");
+        }
+
+        fixture.restoreSnapshot(snapshot, fixture.createModel(), REWIND);
+
+        assertThat(fixture.createModel().listSources().getSourcesList()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2100, 0, 4096 sources", "5, 1048576, 8388608 bytes"})
+    void restoreChangesNothingIfAPartitionCannotStoreItsSources(int sourceCount, int stateBytes, String limit)
+            throws IOException {
+        addSources("earlier-", sourceCount, stateBytes);
+        snapshot = fixture.takeSnapshot();
+        fixture = new LifecycleFixture(directory, "cluster.partitions = 1");
+        addSources("later-", sourceCount, stateBytes);
+
+        assertThatThrownBy(() -> fixture.restoreSnapshot(snapshot))
+                .hasMessageContainingAll(limit, "The model is unchanged");
+
+        assertThat(fixture.readRows()).isEmpty();
+        assertThat(fixture.createModel().reportsIncompleteRestore()).isFalse();
+    }
+
+    private void addSources(String prefix, int sourceCount, int stateBytes) {
+        List<Source> sources = IntStream.range(0, sourceCount)
+                .mapToObj(index -> Source.newBuilder()
+                        .setName(prefix + index)
+                        .setOffset(1)
+                        .setState(ByteString.copyFromUtf8("s".repeat(stateBytes)))
+                        .build())
+                .toList();
+        for (List<Source> update : Lists.partition(sources, stateBytes > 0 ? 1 : Limits.MAX_UPDATED_SOURCES)) {
+            var _ = fixture.createModel()
+                    .updateSources(UpdateSourcesRequest.newBuilder()
+                            .setBatchId(prefix)
+                            .addAllSources(update)
+                            .build());
+        }
     }
 
     private SimulatedModel createModelThatRunsBeforeRows(Runnable action) {

@@ -20,6 +20,7 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.frontend.admission.RequestMemory;
 import dev.tuvalu.snapshot.ClusterModel;
 import java.time.Duration;
 import java.util.Optional;
@@ -81,6 +82,13 @@ final class SimulatedModel implements ClusterModel {
 
     @Override
     public TokenResponse updateSources(UpdateSourcesRequest request) {
+        // The simulated calls bypass the gRPC server, which has this limit.
+        int maxBytes = new RequestMemory(cluster.getHistory().getSchema()).computeMaxMessageBytes();
+        if (request.getSerializedSize() > maxBytes) {
+            throw new TuvaluException(
+                    ErrorCode.TOO_LARGE,
+                    "%d bytes exceed the limit of %d".formatted(request.getSerializedSize(), maxBytes));
+        }
         beforeSourceUpdate.run();
         if (!expectsRefusedUpdate) {
             // Only a fenced response has no token.

@@ -103,6 +103,8 @@ public final class ModelRestorer {
             ModelLifecycle lifecycle = cluster.readLifecycle();
             selection = createCapacity(lifecycle).selectRows(lifecycle, allowEviction);
             initialSources = cluster.listSources();
+            planSourceUpdates(initialSources, initialSources)
+                    .checkLimits(cluster.getTopology().getPartitionLeadersCount());
         } catch (TuvaluException error) {
             throw new IOException(error.getMessage() + ". The model is unchanged", error);
         }
@@ -217,13 +219,18 @@ public final class ModelRestorer {
         }
     }
 
-    private void restoreSources(SourceList initialSources) {
-        String barrier = createOwnBarrier();
-        SourceList currentSources = cluster.listSources();
+    private SourceUpdatePlan planSourceUpdates(SourceList initialSources, SourceList currentSources) {
         List<Source> changes = snapshot.getSources()
                 .map(sources -> sources.listChangesOfIdleSources(initialSources, currentSources, rewindSources))
                 .orElseGet(() -> List.of(SourceNames.createUnknownOffsetsMarker(snapshot.getCreationTime())));
-        for (List<Source> sources : Lists.partition(changes, Limits.MAX_UPDATED_SOURCES)) {
+        return new SourceUpdatePlan(changes, currentSources);
+    }
+
+    private void restoreSources(SourceList initialSources) {
+        String barrier = createOwnBarrier();
+        SourceList currentSources = cluster.listSources();
+        for (List<Source> sources :
+                planSourceUpdates(initialSources, currentSources).listUpdates()) {
             var request = UpdateSourcesRequest.newBuilder()
                     .setBatchId("restore-" + restoreId)
                     .addAllSources(sources)

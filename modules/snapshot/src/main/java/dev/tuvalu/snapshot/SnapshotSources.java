@@ -114,9 +114,10 @@ public record SnapshotSources(SourceList before, SourceList after) {
                     Source source = currentSources.getOrDefault(
                             SourceNames.getFingerprint(change.getName()),
                             Source.newBuilder().setName(change.getName()).build());
-                    return SourceNames.isPlaceholder(source.getName())
-                            ? source.toBuilder().setName(change.getName()).build()
-                            : source;
+                    return Source.newBuilder()
+                            .setName(SourceNames.isPlaceholder(source.getName()) ? change.getName() : source.getName())
+                            .setOffset(source.getOffset())
+                            .build();
                 })
                 .toList();
     }

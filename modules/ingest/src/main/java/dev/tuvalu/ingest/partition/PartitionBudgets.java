@@ -2,6 +2,7 @@ package dev.tuvalu.ingest.partition;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.StoredBatch;
@@ -13,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds what one partition stores: its backlog, fingerprints, sources and unfinished deletions. */
 record PartitionBudgets(PartitionContext context, CommittedState state, UncommittedBatches uncommitted) {
-    /** Bounds the checkpoint's header. A batch that starts below it may exceed it, so no batch is too large to be admitted. */
-    static final long MAX_SOURCE_BYTES = 8 << 20;
+    static final long MAX_SOURCE_BYTES = Limits.MAX_PARTITION_SOURCE_BYTES;
 
     /** Returns the error for a batch that exceeds a limit. Otherwise its new sources count from now on, so it must be appended. */
     @Nullable

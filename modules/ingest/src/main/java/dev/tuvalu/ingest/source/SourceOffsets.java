@@ -3,6 +3,7 @@ package dev.tuvalu.ingest.source;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Source;
@@ -24,8 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The committed offset, rejected records and state of each source of one partition. None of them expires. */
 public final class SourceOffsets {
-    /** Keeps the checkpoint's header, which is one chunk, near 300 KB with the names of Kafka's sources. */
-    public static final int MAX_SOURCE_COUNT = 4096;
+    public static final int MAX_SOURCE_COUNT = Limits.MAX_PARTITION_SOURCES;
 
     private final Map<Fingerprint, Source> sources = new LinkedHashMap<>();
     private final Set<Fingerprint> uncommittedSources = new HashSet<>();

@@ -1,7 +1,6 @@
 package dev.tuvalu.ingest.source;
 
 import dev.tuvalu.api.Fingerprint;
-import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Source;
@@ -64,9 +63,7 @@ public final class SourceRequests {
 
     private static List<Source> selectSources(List<Source> sources, int partition, int partitionCount) {
         return sources.stream()
-                .filter(source -> SourceNames.isPlaceholder(source.getName())
-                        || SourceNames.isLostOffsetsMarker(source.getName())
-                        || RoutingHash.computeForSource(source.getName()).selectPartition(partitionCount) == partition)
+                .filter(source -> SourceNames.isUpdatedInPartition(source.getName(), partition, partitionCount))
                 .toList();
     }
 }
