@@ -3,6 +3,7 @@ package dev.tuvalu.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableMultiset;
@@ -23,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileReplayerTest {
     /** Has three stripes, which fill their queues. */
@@ -47,6 +50,7 @@ class FileReplayerTest {
 
     private static final String EVENTS = formatRows("user,action", EVENT_COUNT, user -> user + ",skip");
     private static final String REPEATED_EVENTS = "user,action\n" + "1,skip\n".repeat(2_200);
+    private static final String OPTIONAL_FEATURE = "page";
     private static final long START_MILLIS = 1_650_000_000_000L;
     private static final InputOptions SKIP_INVALID = new InputOptions(
             Map.of(), List.of(), true, true, InputOptions.Values.DEFAULTS, InputOptions.Events.DEFAULTS);
@@ -586,6 +590,46 @@ class FileReplayerTest {
         assertThatIOException().isThrownBy(() -> replayTexts(events)).withMessageContaining("one offset");
     }
 
+    @Test
+    @ExpectedToFail(value = "Only appended features keep a replay's identity", withExceptions = AssertionError.class)
+    void repetitionAfterAnInsertedFeatureTrainsNothingAgain() throws IOException {
+        String text = "user,clip,action\n1,7,skip\n";
+        features = List.of("user", "clip");
+        replayTexts(text);
+        features = List.of("user", OPTIONAL_FEATURE, "clip");
+
+        replayTexts(text);
+
+        assertThat(cluster.listUsers()).containsExactly(1L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The identity has float64 timestamps, whose rounding depends on their unit",
+            withExceptions = AssertionError.class)
+    void recognizesEqualNanosecondsInAnotherNotation() throws IOException {
+        LongFunction<Long> computeNanos = user -> START_MILLIS * 1_000_000 + user * 1_000_000_007;
+        String header = "timestamp,user,action";
+        replayTexts(formatRows(header, 200, user -> computeNanos.apply(user) + "," + user + ",skip"));
+
+        replayTexts(formatRows(
+                header, 200, user -> Instant.EPOCH.plusNanos(computeNanos.apply(user)) + "," + user + ",skip"));
+
+        assertThat(cluster.listUsers().size()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "An input with one changed row is another replay", withExceptions = AssertionError.class)
+    void interruptedReplayTrainsNothingAgainAfterAnUnsentRowHasChanged() {
+        String text = formatRows("user,action", 1_000, user -> user + ",skip");
+        interruptReplay(500, text);
+
+        // A refusal is correct too.
+        var _ = catchIOException(() -> replayTexts(text.replace("999,skip", "999,like")));
+
+        assertThat(Collections.frequency(cluster.listUsers(), 0L)).isEqualTo(1);
+    }
+
     private void runBeforeFirstBatch(boolean hasEvents, Consumer<SendEventsRequest> action) {
         cluster.beforeBatch = batch -> {
             if ((EventOutcomes.countEvents(batch) > 0) == hasEvents) {
@@ -629,6 +673,7 @@ class FileReplayerTest {
                 TestSchemas.createSchema(features, actions).features().stream()
                         .map(feature -> feature.toBuilder()
                                 .setRequestSide(List.of("tab", "user").contains(feature.getName()))
+                                .setOptional(feature.getName().equals(OPTIONAL_FEATURE))
                                 .setResponsive(feature.getName().equals(responsiveFeature))
                                 .build())
                         .toList(),

@@ -1,6 +1,7 @@
 package dev.tuvalu.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMap;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cuts and snapshots of a cluster that trains, deletes and fails meanwhile. The invariants check each cut and its sources. */
 class CutTest {
@@ -239,6 +241,31 @@ class CutTest {
                 target.createModel(
                         1, () -> assertThat(readOrigin(target)).isEqualTo(SnapshotOrigin.getDefaultInstance())),
                 LifecycleFixture.DEFAULT_OPTIONS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A cut fails while one shard is over 4 s of work behind another",
+            withExceptions = AssertionError.class)
+    void snapshotSucceedsWhileOneShardHasABacklog() {
+        // Small, slow steps limit the sparse shard's rate, and the dense shard runs ahead of it.
+        var fixture = new LifecycleFixture(directory, "cluster.shards=1", "trainer.step_size=3KiB");
+        Scenario scenario = fixture.scenario;
+        scenario.simulator
+                .getLedgerStore()
+                .getConditions()
+                .setDelayRange(Duration.ofMillis(100), Duration.ofMillis(110));
+        SimulatedModel model = fixture.createModel();
+        model.beforeCut = () -> {
+            scenario.traffic.repeatAction(Duration.ofMillis(200), () -> {
+                long[] ids = scenario.simulator.getRandom().longs(40, 0, 1000).toArray();
+                var _ = scenario.traffic.sendBatch(
+                        scenario.requests.createBatch(ids).build());
+            });
+            scenario.simulator.runFor(Duration.ofSeconds(15));
+        };
+
+        assertThatCode(() -> fixture.takeSnapshot(model, false)).doesNotThrowAnyException();
     }
 
     private static SnapshotOrigin readOrigin(LifecycleFixture fixture) {

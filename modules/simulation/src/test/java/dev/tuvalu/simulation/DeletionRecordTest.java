@@ -12,12 +12,14 @@ import dev.tuvalu.snapshot.SnapshotFiles;
 import dev.tuvalu.snapshot.store.DirectoryStore;
 import dev.tuvalu.testkit.SimulatedProcess;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore brings back no row that was deleted after its snapshot. */
 class DeletionRecordTest {
@@ -51,6 +53,23 @@ class DeletionRecordTest {
 
         assertThat(result.deletedCount()).isEqualTo(19);
         assertThat(fixture.listUsers()).containsExactly(0L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A replay ignores the record of deletions", withExceptions = AssertionError.class)
+    void replayOfOlderEventsBringsBackNoDeletedUser() throws IOException {
+        var fixture = new LifecycleFixture(directory);
+        fixture.scenario.trainRange(1, 3);
+        fixture.deleteUsers(1, 2);
+        Path file = Files.writeString(directory.resolve("events.csv"), """
+                timestamp,user,clip,author,category,action
+                1970-01-01T00:00:00.001Z,1,1,1,1,like
+                1970-01-01T00:00:00.001Z,2,1,1,1,like
+                """);
+
+        fixture.replayFile(file);
+
+        assertThat(fixture.listUsers()).containsExactly(2L);
     }
 
     /** The clocks of the successive owners differ by up to an hour. */

@@ -1,7 +1,14 @@
 package dev.tuvalu.simulation;
 
 import com.google.common.base.Throwables;
+import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.core.proto.Role;
+import dev.tuvalu.dataset.EventSchema;
+import dev.tuvalu.dataset.InputOptions;
+import dev.tuvalu.dataset.sort.SortedEvents;
+import dev.tuvalu.replay.FileReplayer;
+import dev.tuvalu.replay.ReplayCluster;
 import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.simulation.history.RowValue;
 import dev.tuvalu.snapshot.ClusterModel;
@@ -16,6 +23,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.function.Executable;
@@ -92,6 +100,31 @@ final class LifecycleFixture {
     ModelRestorer.Result restoreSnapshot(Path snapshot, ClusterModel model, ModelRestorer.Options options)
             throws IOException {
         return new ModelRestorer(model, openSnapshot(snapshot), options, scenario.simulator.getRandom()).restoreModel();
+    }
+
+    /** Requires a file for one source, so that one thread at a time runs the simulator. */
+    void replayFile(Path file) throws IOException {
+        SimulatedCluster cluster = scenario.cluster;
+        var replayCluster = new ReplayCluster() {
+            @Override
+            public SourceList listSources() {
+                return createModel().listSources();
+            }
+
+            @Override
+            public Acknowledgement sendBatch(SendEventsRequest batch) {
+                Optional<Long> offset = cluster.awaitResult(
+                        cluster.getClient().sendSourceBatch(cluster.getNode("ingest-0"), batch), Scenario.TIMEOUT);
+                return new Acknowledgement(Delivery.SAVED, offset.orElseThrow());
+            }
+        };
+        EventSchema schema = EventSchema.fromTopology(createModel().getTopology());
+        try (SortedEvents events = SortedEvents.loadFiles(List.of(file), schema, InputOptions.DEFAULTS)) {
+            FileReplayer.replayEvents(
+                    events,
+                    new FileReplayer.Options("", Double.POSITIVE_INFINITY, /* allowsLostOffsets= */ false),
+                    replayCluster);
+        }
     }
 
     void deleteUsers(long firstId, long endId) {

@@ -2,12 +2,14 @@ package dev.tuvalu.simulation;
 
 import static dev.tuvalu.simulation.LifecycleFixture.DEFAULT_OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.RowOperation;
+import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.simulation.history.RowKey;
@@ -20,12 +22,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore is complete, or visibly incomplete. */
 class RestoreTest {
@@ -323,6 +327,40 @@ class RestoreTest {
         };
 
         assertThatThrownBy(() -> fixture.takeSnapshot(model, false)).hasMessageContaining("A restore began");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The dense network is sent in one message of at most 32 MiB",
+            withExceptions = AssertionError.class)
+    void restoresADenseNetworkThatExceedsOneMessage() throws IOException {
+        List<String> features =
+                IntStream.range(0, 29).mapToObj(index -> "feature" + index).toList();
+        var fixture = new LifecycleFixture(
+                directory,
+                new ClusterSpec(1, 1, 1, ClusterSpec.DEFAULT.overrides())
+                        .withOverrides(
+                                "cluster.shards=1",
+                                "model.dimension=256",
+                                "model.hidden_units=1024",
+                                "model.features=[user,clip,author,category,%s]".formatted(String.join(",", features))));
+        Path snapshot = fixture.takeSnapshot();
+
+        assertThatCode(() -> fixture.restoreSnapshot(snapshot)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A snapshot has no fingerprints", withExceptions = AssertionError.class)
+    void restoredClusterDoesNotTrainARetriedBatchOfItsSnapshot() throws IOException {
+        var source = new LifecycleFixture(directory);
+        SendEventsRequest batch = source.scenario.requests.createBatch(7).build();
+        source.scenario.cluster.awaitResult(source.scenario.traffic.sendBatch(batch), Scenario.TIMEOUT);
+        var target = new LifecycleFixture(directory);
+        target.restoreSnapshot(source.takeSnapshot());
+
+        target.scenario.cluster.awaitResult(target.scenario.traffic.sendBatch(batch), Scenario.TIMEOUT);
+
+        assertThat(target.readRows().values()).extracting(RowValue::eventCount).containsOnly(1L);
     }
 
     private static void trainInBatches(LifecycleFixture fixture, long firstId, long endId) {

@@ -1,6 +1,8 @@
 package dev.tuvalu.simulation;
 
+import com.google.protobuf.Message;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Cut;
@@ -82,13 +84,7 @@ final class SimulatedModel implements ClusterModel {
 
     @Override
     public TokenResponse updateSources(UpdateSourcesRequest request) {
-        // The simulated calls bypass the gRPC server, which has this limit.
-        int maxBytes = new RequestMemory(cluster.getHistory().getSchema()).computeMaxMessageBytes();
-        if (request.getSerializedSize() > maxBytes) {
-            throw new TuvaluException(
-                    ErrorCode.TOO_LARGE,
-                    "%d bytes exceed the limit of %d".formatted(request.getSerializedSize(), maxBytes));
-        }
+        checkSize(request, new RequestMemory(cluster.getHistory().getSchema()).computeMaxMessageBytes());
         beforeSourceUpdate.run();
         if (!expectsRefusedUpdate) {
             // Only a fenced response has no token.
@@ -168,6 +164,7 @@ final class SimulatedModel implements ClusterModel {
 
     @Override
     public void sendOperation(RowOperation operation) {
+        checkSize(operation, Limits.MAX_REQUEST_BYTES);
         beforeOperation.accept(operation);
         if (isLost.test(operation)) {
             return;
@@ -190,6 +187,15 @@ final class SimulatedModel implements ClusterModel {
     @Override
     public void waitForVerdict(String description, BooleanSupplier condition) {
         cluster.runUntil(description, condition, Scenario.TIMEOUT);
+    }
+
+    /** The simulated calls bypass the gRPC server, which enforces {@code maxBytes}. */
+    private static void checkSize(Message request, int maxBytes) {
+        if (request.getSerializedSize() > maxBytes) {
+            throw new TuvaluException(
+                    ErrorCode.TOO_LARGE,
+                    "%d bytes exceed the limit of %d".formatted(request.getSerializedSize(), maxBytes));
+        }
     }
 
     private <T> T retryCall(Supplier<CompletableFuture<T>> call) {

@@ -9,7 +9,9 @@ import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.shard.proto.Step;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeletionRecorderTest {
     private static final Schema SCHEMA = Schema.fromConfig(ConfigFactory.load());
@@ -19,18 +21,37 @@ class DeletionRecorderTest {
     void keepsTheCallTimeAndTheOrderOfDeletionsInOneMillisecond() {
         DeletionSet committed = DeletionSet.EMPTY;
         for (long id = 0; id < 200; id++) {
-            var request = DeleteRowsRequest.newBuilder().setFeature("user").addIds(id);
-            RowOperation deletion = RowOperations.createDeletion(SCHEMA, request.build()).toBuilder()
-                    .setDeletionTimestamp(CALL_MILLIS)
-                    .build();
-            var step = Step.newBuilder();
-            new DeletionRecorder(SCHEMA, committed, step).recordDeletions(deletion, 0);
-            committed = committed.mergeWith(DeletionSet.fromRecord(step.getDeletions()));
+            committed = recordDeletion(committed, id, CALL_MILLIS);
         }
 
         DeletionSet carried = DeletionSet.fromRecords(committed.splitIntoRecords(3));
 
         assertThat(carried.findTimestamp("user", 199)).isEqualTo(CALL_MILLIS);
         assertThat(carried.selectAfter(CALL_MILLIS + 198).getSize()).isEqualTo(1);
+    }
+
+    /** The consume command refuses every record that is not later than the truncated timestamp. */
+    @Test
+    @ExpectedToFail(
+            value = "One deletion at a future clock raises the timestamps of all later ones",
+            withExceptions = AssertionError.class)
+    void truncatedRecordIsCompleteForNewEventsAfterOneDeletionAtAFutureClock() {
+        DeletionSet committed = recordDeletion(
+                DeletionSet.EMPTY, 0, CALL_MILLIS + Duration.ofDays(30).toMillis());
+        for (long id = 1; id < 100; id++) {
+            committed = recordDeletion(committed, id, CALL_MILLIS + id);
+        }
+
+        assertThat(committed.truncateTo(16).getTruncatedTimestamp()).isLessThan(CALL_MILLIS + 100);
+    }
+
+    private static DeletionSet recordDeletion(DeletionSet committed, long id, long callMillis) {
+        var request = DeleteRowsRequest.newBuilder().setFeature("user").addIds(id);
+        RowOperation deletion = RowOperations.createDeletion(SCHEMA, request.build()).toBuilder()
+                .setDeletionTimestamp(callMillis)
+                .build();
+        var step = Step.newBuilder();
+        new DeletionRecorder(SCHEMA, committed, step).recordDeletions(deletion, 0);
+        return committed.mergeWith(DeletionSet.fromRecord(step.getDeletions()));
     }
 }
