@@ -25,7 +25,7 @@ Maintenance and a permanent scale-in send the controller the same messages. If a
 grow until the remaining trainers had no standbys and could not absorb a loss. If it does not count, a model that reaches the others' capacity evicts. No rule avoids both, so the grace stays at 10 minutes,
 and longer maintenance uses SIGTERM, after which a node counts without a limit.
 
-The grace ends early if the node's return would prevent nothing: the model is full, or exactly at the others' capacity. If so many trainers are drained that the owners cannot hold the capacity, it is what they hold.
+The grace ends early if the node's return would prevent nothing: the model is full, or exactly at the others' capacity in the round that finishes the drain. The first version tested that equality in every round. A model tester grew a model at 10 events/s through that size, which ended the grace and evicted 12,000 of 112,000 rows. If so many trainers are drained that the owners cannot hold the capacity, it is what they hold.
 My first version let them pause and then ended the grace, and a step overshot the lower capacity by 8 rows.
 
 ## Cost

@@ -88,8 +88,11 @@ public final class RowCapacityPlanner {
         }
         long remainingCount =
                 selectCapacity(remaining.listAll(), model, previous).limits().rowCount();
-        // A model at exactly the others' capacity was full before a replacement joined.
-        boolean isFull = model.rowCount() >= previous.getShardRowCapacity() || model.rowCount() == remainingCount;
+        // A model at exactly the others' capacity was full before a replacement joined. A growing model passes that
+        // size later.
+        boolean hasJustDrained = members.listAll().stream().anyMatch(node -> node.getDrainedUnixMillis() == unixMillis);
+        boolean isFull = model.rowCount() >= previous.getShardRowCapacity()
+                || (hasJustDrained && model.rowCount() == remainingCount);
         return model.isComplete() && isFull
                 ? remaining
                 : members.releaseDrainedNodes(unixMillis - RESTART_GRACE.toMillis());

@@ -137,6 +137,23 @@ class RowCapacityTest {
     }
 
     @Test
+    void modelThatGrowsRowByRowDuringTheGraceKeepsTheCapacity() {
+        addNodes("trainer", 3, NODE_BYTES);
+        long smallCapacity = computeCapacity();
+        addNodes("trainer", 4, NODE_BYTES);
+        long largeCapacity = computeCapacity();
+        fixture.shardRowCount = smallCapacity - 2;
+        fixture.addNode("trainer-3").member.setDraining(true);
+        fixture.converge();
+
+        while (fixture.shardRowCount <= smallCapacity) {
+            fixture.shardRowCount++;
+            fixture.unixMillis++;
+            assertThat(computeCapacity()).isEqualTo(largeCapacity);
+        }
+    }
+
+    @Test
     void replacementThatJoinsDuringADrainNeverRaisesTheCapacity() {
         addNodes("trainer", 2, NODE_BYTES);
         long capacity = computeCapacity();
