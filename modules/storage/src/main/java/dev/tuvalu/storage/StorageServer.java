@@ -22,7 +22,6 @@ import dev.tuvalu.storage.common.ServerSettings;
 import dev.tuvalu.storage.common.StorageSettings;
 import dev.tuvalu.storage.disk.CounterProgress;
 import dev.tuvalu.storage.disk.DiskCounter;
-import dev.tuvalu.storage.disk.DurableFiles;
 import dev.tuvalu.storage.disk.GuardedLedgerStorage;
 import dev.tuvalu.storage.disk.PageCache;
 import dev.tuvalu.storage.disk.ProcessRestart;
@@ -95,8 +94,8 @@ public final class StorageServer implements AutoCloseable {
         storageSettings = StorageSettings.fromConfig(config);
         settings = ServerSettings.fromConfig(config);
         ZooKeeperSecurity.configureProcess(storageSettings);
-        ProcessRestart.waitForDiskSpace(settings.dataDirectory(), BookieDisk.measureJournalBytes(settings));
-        directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
+        directoryLock = ProcessRestart.lockWritableDirectory(
+                settings.dataDirectory(), BookieDisk.measureJournalBytes(settings));
         lockedAtNanos = System.nanoTime();
         PageCache.syncAndEvictFiles(BookieDisk.getBookieDirectory(settings));
         var _ = VersionFile.open(BookieDisk.getBookieDirectory(settings));

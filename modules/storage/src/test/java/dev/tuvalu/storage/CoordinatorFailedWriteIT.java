@@ -39,6 +39,14 @@ class CoordinatorFailedWriteIT {
         });
     }
 
+    @Test
+    void restartedNodeWaitsForItsUnmountedDisk() throws Exception {
+        try (var coordinator = new Coordinator(new TestCluster(directory, 1, 0), Fault.WRITE_IO_ERROR)) {
+            coordinator.cluster.startAll();
+            coordinator.failWhileUnmounted("*:log.N");
+        }
+    }
+
     private static final class Coordinator extends FailedWriteFixture {
         private final List<String> acknowledgedPaths = new ArrayList<>();
         private final MetadataStore metadata;

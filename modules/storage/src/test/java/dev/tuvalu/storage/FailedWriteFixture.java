@@ -82,6 +82,20 @@ abstract class FailedWriteFixture implements AutoCloseable {
         assertKeepsData();
     }
 
+    /** To the restarted node, a directory without its lock file is the mount point of an unmounted disk. */
+    void failWhileUnmounted(String kind) throws Exception {
+        waitUntil(this::writeData);
+        Path lockFile = node.getDataDirectory().resolve("lock");
+        Path movedFile = Files.move(lockFile, lockFile.resolveSibling("moved-lock"));
+        disk.failOperations(fault, kind);
+        writeUntil(() -> assertThat(disk.listFailedKinds()).isNotEmpty());
+        disk.clearFault();
+        node.waitForLog("Waiting for the file system that has " + lockFile);
+        assertThat(lockFile).doesNotExist();
+        Files.move(movedFile, lockFile);
+        assertKeepsData();
+    }
+
     /** Each start fails at the next kind of file. Returns the kinds, without the operation. */
     List<String> failWhileStarting() throws Exception {
         waitUntil(this::writeData);

@@ -11,6 +11,8 @@ import java.util.Objects;
 
 /** File operations that survive a power loss once they return, and the lock of a data directory. */
 public final class DurableFiles {
+    static final String LOCK_FILE_NAME = "lock";
+
     private DurableFiles() {}
 
     public interface ContentWriter {
@@ -44,10 +46,10 @@ public final class DurableFiles {
     }
 
     /** Creates {@code directory} if needed and locks it until the returned channel closes or the process ends. */
-    public static FileChannel lockDirectory(Path directory) throws IOException {
+    static FileChannel lockDirectory(Path directory) throws IOException {
         createDirectories(directory);
-        FileChannel channel =
-                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel channel = FileChannel.open(
+                directory.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock() == null) {
             channel.close();
             throw new IOException("node.data_directory=" + directory + " is in use by another process");

@@ -14,6 +14,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,24 +32,34 @@ import org.slf4j.LoggerFactory;
 public final class ProcessRestart {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProcessRestart.class);
     private static final String RESTARTED_PROPERTY = "tuvalu.restarted";
+    private static final String LOCK_FILE_PROPERTY = "tuvalu.has_seen_lock_file";
     private static final long MIN_FREE_BYTES = 64L << 20;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final int F_SETFD = 2;
     private static final int FD_CLOEXEC = 1;
 
     private static volatile boolean isRestarting;
+    private static volatile boolean hasSeenLockFile = Boolean.getBoolean(LOCK_FILE_PROPERTY);
 
     private ProcessRestart() {}
 
     /**
-     * Blocks a restarted process until {@code directory} accepts writes, and has space for its start, which also writes {@code
-     * replayBytes}. A disk that stays full or broken therefore costs one restart.
+     * Calls {@link DurableFiles#lockDirectory}. A restarted process first waits until {@code directory} accepts writes, and has space for
+     * its start, which also writes {@code replayBytes}. A disk that stays full or broken therefore costs one restart.
      */
-    public static void waitForDiskSpace(Path directory, long replayBytes) {
-        while (Boolean.getBoolean(RESTARTED_PROPERTY)
-                && (lacksSpace(directory, replayBytes) || !isWritable(directory))) {
+    public static FileChannel lockWritableDirectory(Path directory, long replayBytes) throws IOException {
+        Path lockFile = directory.resolve(DurableFiles.LOCK_FILE_NAME);
+        hasSeenLockFile |= !Files.notExists(lockFile);
+        while (Boolean.getBoolean(RESTARTED_PROPERTY)) {
+            waitUntilMounted(lockFile);
+            if (!lacksSpace(directory, replayBytes) && isWritable(directory) && isMounted(lockFile)) {
+                break;
+            }
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
+        FileChannel lock = DurableFiles.lockDirectory(directory);
+        hasSeenLockFile = true;
+        return lock;
     }
 
     /** Returns whether {@code directory} has less free space than a start needs, plus {@code extraBytes}. */
@@ -109,6 +120,21 @@ public final class ProcessRestart {
         }
     }
 
+    private static void waitUntilMounted(Path lockFile) {
+        if (!isMounted(lockFile)) {
+            LOGGER.warn(
+                    "Waiting for the file system that has {}. To use an empty disk, stop and start the node", lockFile);
+        }
+        while (!isMounted(lockFile)) {
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+    }
+
+    /** An operator unmounts a failed disk to repair it. A start in the empty mount point would declare that disk replaced. */
+    private static boolean isMounted(Path lockFile) {
+        return !hasSeenLockFile || Files.exists(lockFile);
+    }
+
     private static boolean isWritable(Path directory) {
         try {
             Path probe = Files.write(Files.createDirectories(directory).resolve("write-probe"), new byte[1]);
@@ -127,6 +153,9 @@ public final class ProcessRestart {
         arguments.removeLast();
         if (!Boolean.getBoolean(RESTARTED_PROPERTY)) {
             arguments.add(1, "-D" + RESTARTED_PROPERTY + "=true");
+        }
+        if (hasSeenLockFile && !Boolean.getBoolean(LOCK_FILE_PROPERTY)) {
+            arguments.add(1, "-D" + LOCK_FILE_PROPERTY + "=true");
         }
         Arena arena = Arena.global();
         MemorySegment pointers = arena.allocate(ADDRESS, arguments.size() + 1L);

@@ -100,8 +100,7 @@ public final class QuorumMember {
                     "%s lacks this node's node.host:node.port, %s"
                             .formatted(storage.coordinators(), settings.address()));
         }
-        ProcessRestart.waitForDiskSpace(settings.dataDirectory(), /* replayBytes= */ 0);
-        directoryLock = DurableFiles.lockDirectory(settings.dataDirectory());
+        directoryLock = ProcessRestart.lockWritableDirectory(settings.dataDirectory(), /* replayBytes= */ 0);
         directory = settings.dataDirectory().resolve("zookeeper");
         DurableFiles.createDirectories(directory);
         PageCache.syncAndEvictFiles(directory);
