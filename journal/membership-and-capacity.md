@@ -31,4 +31,4 @@ My first version let them pause and then ended the grace, and a step overshot th
 ## Cost
 
 A join during which no trainer has loaded some shard lowers the capacity only once that shard is loaded. The planner computes the limits twice more for each undersized node in each round.
-`MembershipChangeTest` draws joins, drains and returns with zones, disks and undersized nodes, and requires every row.
+`MembershipCapacityTest` draws joins, drains and returns with zones, disks and undersized nodes, and requires every row.

@@ -5,4 +5,4 @@ A model tester gave a cluster in one zone, at 85% of its capacity, a replica and
 The replica made the cluster count as covering zones, at no cost, because the trainers still shared one. That flag was permanent, so the next trainer had to hold every shard alone, whatever the model's size.
 
 The spare for a loss [no longer takes the capacity below the model](../membership-and-capacity.md), and neither does an undersized node.
-`MembershipChangeTest.firstNodesOfASecondZoneEvictNoRow` and `RowCapacityTest.firstNodeOfASecondMachineKeepsTheCapacityOfAModelThatNeedsIt` test it.
+`MembershipCapacityTest.firstNodesOfASecondZoneEvictNoRow` and `RowCapacityTest.firstNodeOfASecondMachineKeepsTheCapacityOfAModelThatNeedsIt` test it.

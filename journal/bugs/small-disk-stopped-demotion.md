@@ -5,4 +5,4 @@ A model tester added a node whose disk was a quarter of its memory to a cluster 
 That disk made the disks' capacity lower than the memory's, so the controller chose the memory's limits. Those have no memory capacity, and each promoted row then stayed in memory.
 
 A model with dormant rows now always has a memory capacity, and [an undersized node does not count](../membership-and-capacity.md).
-`MembershipChangeTest.nodeWithASmallDiskLeavesTheOthersWithinTheirMemory` and `DiskCapacityTest.dormantRowsKeepAMemoryCapacityOnDisksThatHoldLessThanTheMemory` test the two parts.
+`MembershipCapacityTest.nodeWithASmallDiskLeavesTheOthersWithinTheirMemory` and `DiskCapacityTest.dormantRowsKeepAMemoryCapacityOnDisksThatHoldLessThanTheMemory` test the two parts.
