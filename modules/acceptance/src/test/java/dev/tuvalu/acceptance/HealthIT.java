@@ -115,8 +115,13 @@ class HealthIT extends HealthFixture {
             assertThat(replica.getStatus().join().getReady()).isTrue();
             // The node responds for only 2 s after the signal, so the polling starts before it. An exit fails the
             // future.
-            var unready = CompletableFuture.runAsync(() -> await().atMost(Duration.ofMinutes(1))
-                    .until(() -> !replica.getStatus().join().getReady()));
+            var firstPoll = new CompletableFuture<Boolean>();
+            var unready = CompletableFuture.runAsync(
+                    () -> await().atMost(Duration.ofMinutes(1)).until(() -> {
+                        firstPoll.complete(true);
+                        return !replica.getStatus().join().getReady();
+                    }));
+            firstPoll.join();
             cluster.terminateNode("replica-0");
             unready.join();
         }

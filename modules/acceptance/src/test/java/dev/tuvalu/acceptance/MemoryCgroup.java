@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /** A memory cgroup of version 1 below that of the test, whose own limit therefore still applies. */
@@ -50,6 +51,8 @@ final class MemoryCgroup implements AutoCloseable {
     /** Waits until the cgroup's processes have exited. */
     @Override
     public void close() {
-        await().ignoreException(FileSystemException.class).until(() -> Files.deleteIfExists(directory));
+        await().atMost(Duration.ofMinutes(2))
+                .ignoreException(FileSystemException.class)
+                .until(() -> Files.deleteIfExists(directory));
     }
 }

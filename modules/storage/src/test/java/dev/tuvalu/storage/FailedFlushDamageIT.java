@@ -49,6 +49,9 @@ class FailedFlushDamageIT extends StorageNodeFixture {
         third.stop();
         damaged.stop();
         damaged.backUpDisk();
+        TestCluster.waitUntil(() -> assertThat(ledgers.getStatus().getNodesList())
+                .filteredOn(node -> node.getState().equals("missing"))
+                .hasSize(2));
         damaged.start().waitUntilReady();
         TestCluster.waitUntil(() -> assertThat(ledgers.getStatus().getNodesList())
                 .filteredOn(node -> node.getState().equals("writable"))
@@ -101,6 +104,8 @@ class FailedFlushDamageIT extends StorageNodeFixture {
         damaged.start().waitForLog("missing entries of ledger " + ledgerId);
 
         second.kill();
+        // The client may not yet have seen the restart.
+        TestCluster.retryUntilSuccess(() -> ledgers.read(ledgerId, 199, 1, 1 << 20));
         assertHasEntries(ledgers, ledgerId, 200);
     }
 }

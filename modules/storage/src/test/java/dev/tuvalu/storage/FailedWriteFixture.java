@@ -96,10 +96,14 @@ abstract class FailedWriteFixture implements AutoCloseable {
         assertKeepsData();
     }
 
-    /** Each start fails at the next kind of file. Returns the kinds, without the operation. */
-    List<String> failWhileStarting() throws Exception {
+    void writeAndKill() throws Exception {
         waitUntil(this::writeData);
         node.kill();
+    }
+
+    /** Each start fails at the next kind of file. Returns the kinds, without the operation. */
+    List<String> failWhileStarting() throws Exception {
+        writeAndKill();
         disk.failOperations(fault, "*");
         node.start();
         while (!node.isReady()) {

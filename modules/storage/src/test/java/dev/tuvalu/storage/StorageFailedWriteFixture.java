@@ -3,8 +3,11 @@ package dev.tuvalu.storage;
 import static dev.tuvalu.storage.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import dev.tuvalu.storage.FaultyDisk.Fault;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -49,11 +52,21 @@ final class StorageFailedWriteFixture extends FailedWriteFixture {
 
     @Override
     void assertHasAcknowledgedData() {
+        var unverified = new ArrayDeque<>(lastAcknowledgedIds.keySet());
         waitUntil(() -> {
-            for (var last : lastAcknowledgedIds.entrySet()) {
-                assertHasEntries(last.getKey(), last.getValue());
+            for (; !unverified.isEmpty(); unverified.removeFirst()) {
+                assertHasEntries(unverified.getFirst(), lastAcknowledgedIds.get(unverified.getFirst()));
             }
         });
+    }
+
+    /** A directory in place of the temporary journal mark keeps a flush from advancing the mark, so the next start has entries to replay. */
+    @Override
+    void writeAndKill() throws Exception {
+        Path temporaryMark = node.getDataDirectory().resolve("bookie/ledgers/current/lastMark.tmp");
+        waitUntil(() -> Files.createDirectories(temporaryMark.resolve("child")));
+        super.writeAndKill();
+        MoreFiles.deleteRecursively(temporaryMark);
     }
 
     private void assertHasEntries(long ledgerId, long lastEntryId) throws Exception {

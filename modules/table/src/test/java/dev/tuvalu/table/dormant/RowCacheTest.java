@@ -80,6 +80,9 @@ class RowCacheTest {
         assertThat(cache.getSizeBytes()).isEqualTo(10 * MIB);
         demoteRows(100_000, 200_000);
         assertThat(cache.getSizeBytes()).isEqualTo(10 * MIB);
+        memory.reportSurplus(MIB);
+        demoteRows(300_000, 400_000);
+        assertThat(cache.getSizeBytes()).isEqualTo(10 * MIB);
 
         memory.reportSurplus(-100 * MIB);
         assertThat(cache.getSizeBytes()).isEqualTo(MIN_BYTES);

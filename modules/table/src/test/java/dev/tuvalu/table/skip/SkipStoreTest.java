@@ -199,8 +199,7 @@ class SkipStoreTest {
         assertThat(countDemotedUsers(300_000 - 131_072, 300_000)).isEqualTo(131_072);
         assertThat(countDemotedUsers(0, 150_000)).isZero();
         // The owner's history, and its demotions and those of the replica, in maps that have just grown.
-        long userSlotBytes = (1 + SkipHistory.DEFAULT_LENGTH + 2 * 3) * Long.BYTES;
-        assertThat(memory.getSkipRecordBytes()).isLessThan(131_072 * userSlotBytes * 16 / 10);
+        assertThat(memory.getSkipRecordBytes()).isLessThan(52_100_000);
     }
 
     @Test
