@@ -13,6 +13,7 @@ import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.loadgen.audit.Visibility;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -23,6 +24,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -211,16 +213,10 @@ class SnapshotIT {
     @Test
     @Order(Order.DEFAULT + 2)
     void killedRestoreIsReportedAndPreventsSnapshotsUntilAnotherFinishes() throws Exception {
-        // The pipe has one writer, so the restore verifies that file, begins, and then blocks at its second read.
+        // The restore verifies the file, counts its rows, begins, and then blocks at its third read.
         Path blockingCopy = directory.resolve("blocking-copy");
-        String script = "cp -r $0 $1 && rm $1/$2 && mkfifo $1/$2";
-        CommandResult.runProcess(new ProcessBuilder(
-                        "sh", "-c", script, snapshot.toString(), blockingCopy.toString(), "shard-0.bin"))
-                .assertSuccess();
-        byte[] content = Files.readAllBytes(snapshot.resolve("shard-0.bin"));
-        Thread.ofPlatform()
-                .daemon()
-                .start(() -> Uncheck.get(() -> Files.write(blockingCopy.resolve("shard-0.bin"), content)));
+        FileUtils.copyDirectory(snapshot.toFile(), blockingCopy.toFile());
+        limitReads(blockingCopy.resolve("shard-0.bin"), /* readCount= */ 2);
         Process restore = CommandResult.prepareTuvalu("restore", blockingCopy, "--dir", directory.resolve("cluster"))
                 .start();
         try (NodeClient trainer = cluster.connectNode("trainer-0")) {
@@ -252,6 +248,27 @@ class SnapshotIT {
         cluster.killNode("ingest-0");
         cluster.killNode("ingest-1");
         cluster.runCommand("restore", snapshot, "--timeout", 1).assertFailure("The model is unchanged");
+    }
+
+    /** Each read gets its own named pipe, so that it sees the end of the content before the next one is written. */
+    private static void limitReads(Path file, int readCount) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        replaceWithPipe(file);
+        Thread.ofPlatform()
+                .daemon()
+                .start(() -> Uncheck.run(() -> {
+                    for (int index = 0; index < readCount; index++) {
+                        try (OutputStream pipe = Files.newOutputStream(file)) {
+                            replaceWithPipe(file);
+                            pipe.write(content);
+                        }
+                    }
+                }));
+    }
+
+    private static void replaceWithPipe(Path file) throws IOException {
+        Files.delete(file);
+        CommandResult.runProcess(new ProcessBuilder("mkfifo", file.toString())).assertSuccess();
     }
 
     /** Replaces every row with one of a new ID. */
