@@ -10,6 +10,9 @@ with two copies and one with none. `up` asked a coordinator or storage node for 
 A ledger without a complete running copy is the critical cause `ledgers_unavailable`. `up` waits for `/readyz`, except of a read-only node.
 [Counting complete copies](../complete-copies.md) has the design.
 
+A second model tester saw the fix answer 200 too early in 2 of 11 replacements at a new address: the killed node's registration had not yet expired, and counted as a copy.
+A node is now also unready while a replaced bookie is registered.
+
 **Cost.** A replacement on `/readyz` now takes as long as its copying. The critical cause needs cluster version 2.
 
 **Tests.** `ReplicationAuditIT.nodeOnAnEmptyDiskIsReadyOnlyOnceItsPredecessorsCopiesAreRebuilt` and `statusCountsALedgerWithoutARunningCopyUntilOneReturns`,

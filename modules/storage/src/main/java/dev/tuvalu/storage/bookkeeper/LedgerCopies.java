@@ -93,6 +93,12 @@ final class LedgerCopies {
                                 .isPresent());
     }
 
+    /** The registration of a killed node outlasts it by the session timeout, and hides the ledgers that need a rebuild. */
+    boolean hasRegisteredReplacedBookie() {
+        return Sets.difference(topology.replaced(), topology.members()).stream()
+                .anyMatch(topology.machines()::containsKey);
+    }
+
     private long countCompleteCopies(LedgerMetadata metadata, List<BookieId> ensemble) {
         Set<BookieId> incomplete = listIncomplete(metadata.getLedgerId());
         return ensemble.stream()

@@ -237,7 +237,8 @@ final class ReplicationAudit {
         if (findings.incomplete().stream().anyMatch(isNeeded)) {
             unreadyReason = INCOMPLETE_REASON;
         } else {
-            unreadyReason = findings.misplaced().stream().filter(isNeeded).anyMatch(ledgerCopies::needsRebuild)
+            unreadyReason = ledgerCopies.hasRegisteredReplacedBookie()
+                            || findings.misplaced().stream().filter(isNeeded).anyMatch(ledgerCopies::needsRebuild)
                     ? REBUILD_REASON
                     : "";
         }

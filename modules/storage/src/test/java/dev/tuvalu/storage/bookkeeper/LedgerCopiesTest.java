@@ -103,6 +103,19 @@ class LedgerCopiesTest {
     }
 
     @Test
+    void replacedBookieIsReportedUntilItsRegistrationExpiresOrItRejoins() {
+        replaceDisk(A);
+        running.add(A);
+        assertThat(createCopies().hasRegisteredReplacedBookie()).isTrue();
+
+        stopBookie(A);
+        assertThat(createCopies().hasRegisteredReplacedBookie()).isFalse();
+
+        startBookie(A);
+        assertThat(createCopies().hasRegisteredReplacedBookie()).isFalse();
+    }
+
+    @Test
     void ledgerWhoseDisksAreAllReplacedIsUnavailableAndNeedsNoRebuild() {
         List.of(A, B, C).forEach(this::replaceDisk);
         startBookie(A2);
