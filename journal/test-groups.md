@@ -5,7 +5,7 @@ storage tests, the simulation (2,048 seeds of 3.6 CPU-seconds) and the acceptanc
 checker followed. The acceptance classes started in directory order, so a class of several minutes could start last.
 
 `./test` now builds once, and runs the test goals in three Maven processes that compile nothing. The critical path is the
-build, the acceptance tests and the history checker.
+build, the acceptance tests and the history checker, which [has since been moved behind all groups](test-races.md).
 
 | Other option | Result |
 |---|---|

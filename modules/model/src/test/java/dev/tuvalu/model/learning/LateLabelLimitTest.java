@@ -30,7 +30,6 @@ class LateLabelLimitTest {
     private static final int FINISH = 0;
     private static final int LIKE = 1;
     private static final int VIRAL_CLIP = 900_000;
-    private static final double VIRAL_RATE = 0.1;
 
     private record Event(int user, int clip, int positiveMask, int omittedMask, float weight) {
         boolean isPositive(int objective) {
@@ -43,6 +42,7 @@ class LateLabelLimitTest {
     private final EventBatch batch = new EventBatch(SCHEMA);
     private TrainingBatch[] workers = createWorkers(1);
     private float weight = 1;
+    private double viralRate = 0.1;
 
     @AfterEach
     void closeModel() {
@@ -67,6 +67,16 @@ class LateLabelLimitTest {
         trainEvents(mixEvents(listLateEvents(viralSwipes, LIKE), drawSwipes(10_000)), stepEvents);
 
         assertThat(measureCalibration(viralSwipes, LIKE)).isBetween(0.5, 2.0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A row's late labels are limited by the mean rate, which exceeds its own",
+            withExceptions = AssertionError.class)
+    void aViralClipBelowTheMeanHasItsRateAfterItsLateLikes() {
+        viralRate = 0.002;
+
+        aViralClipHasItsRateAfterItsLateLikes(2000, 1, /* hasFailover= */ false, 1);
     }
 
     @ParameterizedTest(name = "{0} events a step, {1} workers, {2} swipes in the burst")
@@ -161,7 +171,7 @@ class LateLabelLimitTest {
     }
 
     private Event drawViralSwipe() {
-        int like = random.nextDouble() < VIRAL_RATE ? 1 : 0;
+        int like = random.nextDouble() < viralRate ? 1 : 0;
         return new Event(random.nextInt(3000), VIRAL_CLIP, drawLabel(-0.8) | like << LIKE, 0, weight);
     }
 
