@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.client.TuvaluClient;
@@ -95,11 +96,29 @@ class DeadLetterIT {
 
         // Another cluster in the same group has rejected a record that this one has trained.
         Headers headers = broker.readFirstPartition("events.invalid").getFirst().headers();
-        Map.of("offset", "0", "partition", "0", "cluster", "other", "span", "1")
+        String trainedEvent = ConsumeIT.formatEvent(0);
+        // With another value's checksum, the record would be a correction.
+        int checksum = Hashing.crc32c()
+                .newHasher()
+                .putLong(0)
+                .putString(trainedEvent, UTF_8)
+                .hash()
+                .asInt();
+        Map.of(
+                        "offset",
+                        "0",
+                        "partition",
+                        "0",
+                        "cluster",
+                        "other",
+                        "span",
+                        "1",
+                        "checksum",
+                        Integer.toHexString(checksum))
                 .forEach(
                         (name, value) -> headers.remove("tuvalu." + name).add("tuvalu." + name, value.getBytes(UTF_8)));
         try (var producer = broker.createProducer(Map.of())) {
-            var _ = producer.send(new ProducerRecord<>("events.invalid", 0, "key", ConsumeIT.formatEvent(0), headers));
+            var _ = producer.send(new ProducerRecord<>("events.invalid", 0, "key", trainedEvent, headers));
         }
         assertThat(consumers
                         .awaitExit(consumers.startConsumer("events.invalid", "feed", "--stop-at=end"))
