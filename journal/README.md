@@ -123,6 +123,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [The peak run of release 0.2.0](peak-0.2.0.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Where the time went in the unreleased work](where-the-time-went-unreleased.md)
+- [What the fixes of 0.3.0 cost on one machine](cost-of-the-fixes.md)
 
 ## Tests
 

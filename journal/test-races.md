@@ -20,3 +20,9 @@ Two workloads had been reduced after failures, and are restored. The zone schedu
 are doubled with the rate, so a slow run still evicts nothing.
 
 The heaps of the test JVMs are limited to 8 GB, and 4 for acceptance tests. A run of the unreleased work had exhausted 128 GB with 12 GB and no limit.
+
+## A review of the changed tests
+
+A model that had written none of the changes read them all. It found that new capacity tests had replaced the file of `MembershipChangeTest`, whose tests were restored and passed.
+Two memory bounds had become looser and were tightened. It also found six races by reading, most in the new tests of failed writes, and all were removed.
+`ThrottledHealthIT` now needs one sample in a minute in which the replica is slow and ready, so it would miss a readiness that flaps. The ingest module's tests run only at the highest cluster version.

@@ -1,0 +1,22 @@
+# What the fixes of 0.3.0 cost on one machine
+
+```sh
+scripts/benchmarks/cases.sh '--replicas 3' '--rows 20000000 --event-rate 1000000 --score-rate 30000' '--warmup-seconds 40 --seconds 20'
+```
+
+The two commits ran alternately, three times each, on an otherwise idle machine with 32 cores and 128 GiB. All six runs reached both rates and passed their audits.
+A cell has the median and the range.
+
+| | `5f1c16d4` | `870a9fad` |
+|---|--:|--:|
+| Freshness p99, ms | 65 (40 to 336) | 58 (41 to 203) |
+| Acknowledgement p50, ms | 7.5 (7.5 to 9.9) | 7.4 (7.2 to 19.3) |
+| Acknowledgement p99, ms | 37 (14 to 136) | 31 (14 to 136) |
+| Scoring p99, ms | 6.6 (6.4 to 9.0) | 6.7 (6.7 to 8.0) |
+| Trainers' cores | 5.4 (5.4 to 5.6) | 5.7 (5.3 to 5.7) |
+| Replicas' cores | 4.8 (4.7 to 5.3) | 4.8 (4.6 to 4.8) |
+| Ingest nodes' cores | 1.5 (1.5 to 1.6) | 1.5 (1.4 to 1.5) |
+| Storage nodes' cores | 2.0 (1.9 to 2.9) | 2.0 (1.8 to 2.2) |
+
+No difference exceeds the spread. The trainers may need 6% more CPU, which would agree with the [longer skip histories](swipe-order.md).
+In the second pair of runs, the log's stage took 12 and 24 ms instead of 4 on both commits, for a reason that was not measured. The ranges could therefore hide a moderate change of the tails.
