@@ -45,7 +45,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 /** The public listener of an ingest node, a trainer or a replica. */
 public final class PublicServer implements AutoCloseable {
     private static final int HEALTH_INTERVAL_MILLIS = 100;
-    private static final int TOKEN_RELOAD_SECONDS = 1;
     private static final int SHUTDOWN_GRACE_SECONDS = 1;
     private static final int KEEPALIVE_SECONDS = 60;
     private static final int MIN_CLIENT_KEEPALIVE_SECONDS = 5;
@@ -105,7 +104,8 @@ public final class PublicServer implements AutoCloseable {
                 0,
                 HEALTH_INTERVAL_MILLIS,
                 MILLISECONDS);
-        var _ = timer.scheduleWithFixedDelay(access::pollFile, TOKEN_RELOAD_SECONDS, TOKEN_RELOAD_SECONDS, SECONDS);
+        var _ = timer.scheduleWithFixedDelay(
+                access::pollFile, AccessControl.POLL_SECONDS, AccessControl.POLL_SECONDS, SECONDS);
     }
 
     /** Binds the port and returns once it accepts connections. The services must already be callable. */

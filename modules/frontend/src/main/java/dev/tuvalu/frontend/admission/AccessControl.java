@@ -30,6 +30,9 @@ public final class AccessControl {
         TOKEN
     }
 
+    /** The period of {@link #pollFile}. */
+    public static final int POLL_SECONDS = 1;
+
     private static final String SCHEME = "Bearer ";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(AccessControl.class);

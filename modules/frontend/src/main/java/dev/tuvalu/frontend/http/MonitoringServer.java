@@ -1,6 +1,7 @@
 package dev.tuvalu.frontend.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -18,6 +19,9 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -42,17 +46,20 @@ public final class MonitoringServer implements AutoCloseable {
     private final SecuritySettings security;
     private final PrometheusMeterRegistry metrics;
     private final Supplier<String> unreadyReason;
+    private final ScheduledExecutorService timer;
     private @Nullable AccessControl access;
 
     private MonitoringServer(
             HttpServer server,
             SecuritySettings security,
             PrometheusMeterRegistry metrics,
-            Supplier<String> unreadyReason) {
+            Supplier<String> unreadyReason,
+            ScheduledExecutorService timer) {
         this.server = server;
         this.security = security;
         this.metrics = metrics;
         this.unreadyReason = unreadyReason;
+        this.timer = timer;
     }
 
     /**
@@ -66,6 +73,19 @@ public final class MonitoringServer implements AutoCloseable {
             PrometheusMeterRegistry metrics,
             Supplier<String> unreadyReason)
             throws IOException {
+        ThreadFactory threads =
+                Thread.ofPlatform().name("monitoring-token-poll").daemon().factory();
+        return start(address, security, metrics, unreadyReason, Executors.newSingleThreadScheduledExecutor(threads));
+    }
+
+    /** The server shuts down {@code timer} when it closes. */
+    static MonitoringServer start(
+            InetSocketAddress address,
+            SecuritySettings security,
+            PrometheusMeterRegistry metrics,
+            Supplier<String> unreadyReason,
+            ScheduledExecutorService timer)
+            throws IOException {
         HttpServer server =
                 security.tls().isPresent() ? createTlsServer(security.tls().get()) : HttpServer.create();
         try {
@@ -74,10 +94,12 @@ public final class MonitoringServer implements AutoCloseable {
             server.stop(0);
             throw e;
         }
-        var monitoring = new MonitoringServer(server, security, metrics, unreadyReason);
+        var monitoring = new MonitoringServer(server, security, metrics, unreadyReason, timer);
         server.setExecutor(Thread::startVirtualThread);
         server.createContext("/", monitoring::handleExchange);
         server.start();
+        var _ = timer.scheduleWithFixedDelay(
+                monitoring::pollTokenFile, AccessControl.POLL_SECONDS, AccessControl.POLL_SECONDS, SECONDS);
         return monitoring;
     }
 
@@ -87,6 +109,7 @@ public final class MonitoringServer implements AutoCloseable {
 
     @Override
     public void close() {
+        timer.shutdown();
         server.stop(0);
     }
 
@@ -151,8 +174,13 @@ public final class MonitoringServer implements AutoCloseable {
         if (access == null) {
             access = new AccessControl(security, /* isLoopbackListener= */ false);
         }
-        access.pollFile();
         access.checkScope(TokenScope.READ, authorization);
+    }
+
+    private synchronized void pollTokenFile() {
+        if (access != null) {
+            access.pollFile();
+        }
     }
 
     private static Response createError(int status, String code, String message) {

@@ -1,29 +1,41 @@
 package dev.tuvalu.frontend.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.google.common.io.Closer;
+import com.google.common.reflect.Reflection;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.security.SecuritySettings;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MonitoringServerTest {
     private static final String TOKEN = "a-token-of-sufficient-length";
 
     private final AtomicReference<String> unreadyReason = new AtomicReference<>("The node is starting");
     private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final List<Runnable> periodicTasks = new CopyOnWriteArrayList<>();
 
     @TempDir
     Path directory;
@@ -65,10 +77,57 @@ class MonitoringServerTest {
         }
     }
 
+    @Test
+    void firstScrapeAfterTheRemovalOfTheTokenFileIsRefused() throws Exception {
+        Path tokenFile = directory.resolve("api-token");
+        SecretFiles.writePrivateFile(tokenFile, TOKEN);
+        try (MonitoringServer server = startServer("0.0.0.0")) {
+            assertThat(sendRequest(server, "/metrics", TOKEN).statusCode()).isEqualTo(200);
+
+            Files.delete(tokenFile);
+            periodicTasks.forEach(Runnable::run);
+            periodicTasks.forEach(Runnable::run);
+
+            assertThat(sendRequest(server, "/metrics", TOKEN).statusCode()).isEqualTo(401);
+        }
+    }
+
+    /** The server closes an idle connection after 10 s, so the count is far above its limit of 256. */
+    @Test
+    @ExpectedToFail(
+            value = "At its connection limit, the JDK's server closes the new connection instead of an idle one",
+            withExceptions = AssertionError.class)
+    void idleConnectionsDoNotFailTheLivenessProbe() throws Exception {
+        try (MonitoringServer server = startServer("127.0.0.1");
+                Closer idleSockets = Closer.create()) {
+            for (int idleCount = 1; idleCount <= 2_000; idleCount++) {
+                idleSockets.register(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+
+                assertThatCode(() -> probeLiveness(server))
+                        .as("the probe beside %d idle connections", idleCount)
+                        .doesNotThrowAnyException();
+            }
+        }
+    }
+
+    private static void probeLiveness(MonitoringServer server) throws IOException {
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+            socket.getOutputStream().write("GET /healthz HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 200");
+        }
+    }
+
     private MonitoringServer startServer(String host) throws IOException {
         var security =
                 new SecuritySettings(Optional.empty(), Optional.of(directory.resolve("api-token")), Optional.empty());
-        return MonitoringServer.start(new InetSocketAddress(host, 0), security, metrics, unreadyReason::get);
+        ScheduledExecutorService timer = Reflection.newProxy(ScheduledExecutorService.class, (_, method, arguments) -> {
+            if (method.getName().equals("scheduleWithFixedDelay")) {
+                periodicTasks.add((Runnable) arguments[0]);
+            }
+            return null;
+        });
+        return MonitoringServer.start(new InetSocketAddress(host, 0), security, metrics, unreadyReason::get, timer);
     }
 
     private static HttpResponse<String> sendRequest(MonitoringServer server, String path, String token)
