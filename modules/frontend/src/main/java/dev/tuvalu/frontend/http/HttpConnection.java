@@ -28,6 +28,7 @@ import io.netty.handler.flow.FlowControlHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.PromiseNotifier;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +141,9 @@ public final class HttpConnection extends ChannelDuplexHandler {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-        if (!(error instanceof IOException || error instanceof DecoderException)) {
+        // Netty's epoll transport throws this when reading resumes on a socket whose input has ended.
+        boolean isReadAfterEnd = inputClosed && error instanceof UncheckedIOException;
+        if (!(isReadAfterEnd || error instanceof IOException || error instanceof DecoderException)) {
             LOGGER.warn("Closing the HTTP connection from {}", context.channel().remoteAddress(), error);
         }
         closeConnection(context);

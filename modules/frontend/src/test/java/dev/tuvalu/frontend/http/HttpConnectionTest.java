@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.StdIo;
+import org.junitpioneer.jupiter.StdOut;
 
 class HttpConnectionTest {
     private static final String CLOSE_HEADER = "Connection: close\r\n";
@@ -108,6 +110,24 @@ class HttpConnectionTest {
             assertThat(readUntilClosed(socket).lines().filter(line -> line.equals("HTTP/1.1 200 OK")))
                     .hasSize(2);
         }
+    }
+
+    @Test
+    @StdIo
+    void logsNoWarningForAClientThatEndsItsOutputBeforeTheResponse(StdOut log) throws Exception {
+        fixture.node.precondition = new CompletableFuture<>();
+        try (Socket socket = fixture.openSocket(BARRIER_REQUEST)) {
+            waitForRequestCount(1);
+            socket.shutdownOutput();
+            // The server sends the first byte of its DisconnectProbe once it has seen the end of the input.
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+            fixture.node.precondition.complete(null);
+            assertThat(readUntilClosed(socket)).startsWith("TTP/1.1 200");
+        }
+        // Netty reports a failure in a task after the close, which the only I/O thread runs before this request.
+        assertThat(fixture.getPath("/healthz").statusCode()).isEqualTo(200);
+
+        assertThat(log.capturedString()).doesNotContain("WARN");
     }
 
     @Test
