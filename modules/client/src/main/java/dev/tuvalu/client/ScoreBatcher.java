@@ -1,5 +1,6 @@
 package dev.tuvalu.client;
 
+import com.google.common.base.Enums;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
@@ -183,8 +184,16 @@ final class ScoreBatcher {
         if (result.hasResponse()) {
             attempt.complete(result.getResponse());
         } else {
-            attempt.completeExceptionally(
-                    new TuvaluException(ErrorCode.valueOf(result.getErrorCode()), result.getErrorMessage()));
+            attempt.completeExceptionally(decodeError(result));
         }
+    }
+
+    /** A replica of a newer release may send a code that this client lacks. */
+    private static TuvaluException decodeError(ScoreBatchResponse.Result result) {
+        ErrorCode code =
+                Enums.getIfPresent(ErrorCode.class, result.getErrorCode()).orNull();
+        return code != null
+                ? new TuvaluException(code, result.getErrorMessage())
+                : new TuvaluException(ErrorCode.INTERNAL, result.getErrorCode() + ": " + result.getErrorMessage());
     }
 }

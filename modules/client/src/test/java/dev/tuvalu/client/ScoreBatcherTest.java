@@ -95,6 +95,22 @@ class ScoreBatcherTest {
     }
 
     @Test
+    void completesEveryAttemptOfABatchWithAnUnknownErrorCode() {
+        CompletableFuture<ScoreResponse> first = openBatch();
+        CompletableFuture<ScoreResponse> second = startAttempt(1_000);
+        timers.getFirst().run();
+        var response = ScoreBatchResponse.newBuilder();
+        response.addResultsBuilder().setErrorCode("NEWER_CODE").setErrorMessage("Shard 3 lags");
+        response.addResultsBuilder().getResponseBuilder().addScores(0.5f);
+        calls.getFirst().response().complete(response.build());
+
+        assertThat(second).isCompleted();
+        assertThat(first.exceptionNow())
+                .hasMessage("NEWER_CODE: Shard 3 lags")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INTERNAL);
+    }
+
+    @Test
     void sendsABatchWithTheFirstAttemptAfterItsWindowIfTheTimerIsLate() {
         assertThat(openBatch()).isNotDone();
         startAttempt(windowNanos - 1);

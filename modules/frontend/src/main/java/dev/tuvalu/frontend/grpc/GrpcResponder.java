@@ -41,6 +41,9 @@ final class GrpcResponder {
     /** The value of grpc-message is percent-encoded UTF-8. */
     private static final Escaper MESSAGE_ESCAPER = new PercentEscaper(" !\"#$&'()*+,-./:;<=>?@[\\]^_`{|}", false);
 
+    /** Leaves 1 KiB for the other headers. A gRPC client discards all of them, with the error's code, above 8 KiB. */
+    private static final int MAX_ESCAPED_MESSAGE_BYTES = 7 << 10;
+
     private final Http2ConnectionEncoder encoder;
     private final ChannelHandlerContext context;
     private final Runnable scheduleFlush;
@@ -61,8 +64,21 @@ final class GrpcResponder {
                 .status("200")
                 .set("content-type", GRPC_CONTENT_TYPE)
                 .setInt("grpc-status", GrpcErrors.toStatus(error).getCode().value())
-                .set("grpc-message", MESSAGE_ESCAPER.escape(message))
+                .set("grpc-message", escapeMessage(message))
                 .set(GrpcErrors.ERROR_CODE_KEY.name(), error.getCode().name());
+    }
+
+    /** Truncates a long {@code message} between two code points. */
+    private static String escapeMessage(String message) {
+        String escaped = MESSAGE_ESCAPER.escape(message);
+        if (escaped.length() <= MAX_ESCAPED_MESSAGE_BYTES) {
+            return escaped;
+        }
+        var prefix = new StringBuilder();
+        for (var codePoints = message.codePoints().iterator(); prefix.length() < MAX_ESCAPED_MESSAGE_BYTES; ) {
+            prefix.append(MESSAGE_ESCAPER.escape(Character.toString(codePoints.nextInt())));
+        }
+        return prefix + "...";
     }
 
     /** Serializes {@code message} on the calling thread. */

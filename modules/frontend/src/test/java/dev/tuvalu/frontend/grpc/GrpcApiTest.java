@@ -48,6 +48,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GrpcApiTest {
     private static final SendEventsRequest BATCH = createBatch(2);
@@ -177,6 +179,20 @@ class GrpcApiTest {
                 CompletableFuture.failedFuture(new TuvaluException(ErrorCode.STALE, "%41 + \"å\"\n\ud83d~"));
 
         assertFailure(fixture.grpc.scoreCandidates(SCORE_REQUEST), ErrorCode.STALE, "%41 + \"å\"\n?~");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "å", "😀"})
+    void preservesTheCodeAndTheStartOfAnErrorAboveTheHeaderLimit(String character) {
+        fixture.node.precondition =
+                CompletableFuture.failedFuture(new TuvaluException(ErrorCode.STALE, character.repeat(10_000)));
+
+        assertThat(fixture.grpc.scoreCandidates(SCORE_REQUEST))
+                .failsWithin(TIMEOUT)
+                .withThrowableThat()
+                .havingCause()
+                .hasFieldOrPropertyWithValue("code", ErrorCode.STALE)
+                .withMessageMatching(character + "{500,}\\.\\.\\.");
     }
 
     @Test
