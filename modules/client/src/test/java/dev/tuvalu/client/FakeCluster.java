@@ -125,6 +125,7 @@ final class FakeCluster implements AutoCloseable {
         volatile boolean draining;
         volatile boolean slow;
         volatile String host = "127.0.0.1";
+        volatile InetAddress bindAddress = InetAddress.getLoopbackAddress();
 
         private final String name;
         private final String role;
@@ -216,8 +217,7 @@ final class FakeCluster implements AutoCloseable {
 
         private void startServer(int requestedPort) {
             try {
-                server = NettyServerBuilder.forAddress(
-                                new InetSocketAddress(InetAddress.getLoopbackAddress(), requestedPort))
+                server = NettyServerBuilder.forAddress(new InetSocketAddress(bindAddress, requestedPort))
                         .addService(IngestGrpc.bindService(this))
                         .addService(ScoringGrpc.bindService(this))
                         .addService(AdminGrpc.bindService(this))

@@ -4,19 +4,23 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.net.spi.InetAddressResolver;
 import java.net.spi.InetAddressResolverProvider;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
-/** Resolves {@code replica_0} to the loopback address in this module's tests. The JDK loads it as a service. */
+/** Resolves the host names of this module's tests. The JDK loads it as a service. */
 public final class TestHostResolver extends InetAddressResolverProvider {
+    static final Map<String, InetAddress> ADDRESSES_BY_HOST =
+            new ConcurrentHashMap<>(Map.of("replica_0", InetAddress.getLoopbackAddress()));
+
     @Override
     public InetAddressResolver get(Configuration configuration) {
         InetAddressResolver builtin = configuration.builtinResolver();
         return new InetAddressResolver() {
             @Override
             public Stream<InetAddress> lookupByName(String host, LookupPolicy policy) throws UnknownHostException {
-                return host.equals("replica_0")
-                        ? Stream.of(InetAddress.getLoopbackAddress())
-                        : builtin.lookupByName(host, policy);
+                InetAddress address = ADDRESSES_BY_HOST.get(host);
+                return address != null ? Stream.of(address) : builtin.lookupByName(host, policy);
             }
 
             @Override

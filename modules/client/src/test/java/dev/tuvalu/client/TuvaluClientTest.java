@@ -13,6 +13,7 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.client.FakeCluster.Node;
 import io.grpc.Status;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -21,10 +22,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.SetSystemProperty;
 
 class TuvaluClientTest {
     private static final ScoreRequest SCORE_REQUEST = ScoreRequest.getDefaultInstance();
@@ -274,6 +278,29 @@ class TuvaluClientTest {
             }
             firstReplica.restartServer();
             await().atMost(TIMEOUT).until(() -> scoreOnce(client).equals("replica-0"));
+        }
+    }
+
+    /** The property extends gRPC's cache from 30 s, so that a pause of this JVM cannot let the address expire. */
+    @Test
+    @SetSystemProperty(key = "networkaddress.cache.ttl", value = "3600")
+    @ExpectedToFail(
+            value = "gRPC and the JVM cache a host's address for 30 s, also after a failed connection",
+            withExceptions = ConditionTimeoutException.class)
+    void returnsToAReplicaThatRestartsWithAnotherAddress() {
+        firstReplica.host = "moving-replica.test";
+        TestHostResolver.ADDRESSES_BY_HOST.put(firstReplica.host, firstReplica.bindAddress);
+        try (var client =
+                NodeClient.connect(firstReplica.getUrl(), createSettings().build())) {
+            assertThat(client.getStatus()).succeedsWithin(TIMEOUT);
+
+            firstReplica.killServer();
+            firstReplica.bindAddress = InetAddress.ofLiteral("127.0.0.2");
+            firstReplica.restartServer();
+            TestHostResolver.ADDRESSES_BY_HOST.put(firstReplica.host, firstReplica.bindAddress);
+
+            await().atMost(Duration.ofSeconds(4))
+                    .untilAsserted(() -> assertThat(client.getStatus()).succeedsWithin(TIMEOUT));
         }
     }
 

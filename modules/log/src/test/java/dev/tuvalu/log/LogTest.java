@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LogTest {
     private final LogFixture fixture = new LogFixture();
@@ -131,6 +132,21 @@ final class LogTest {
         assertThat(first.storage().listCalls("isOpen")).isEmpty();
         assertThat(fixture.getMetadata().getLedgersCount()).isGreaterThan(1);
         assertThat(fixture.readNumbers(second.log(), 0, 160)).hasSize(160).isSorted();
+    }
+
+    /** An ingest leader reads its log for a worker that has left the window of recent entries. */
+    @Test
+    @ExpectedToFail(
+            value = "A read of entries that were appended since the takeover needs the metadata store",
+            withExceptions = AssertionError.class)
+    void writerReadsItsOwnEntriesWhileTheMetadataStoreIsUnavailable() {
+        fixture.simulator.getMetadataStore().getConditions().setUnavailable(true);
+        fixture.appendEntries(writer, 1);
+
+        CompletableFuture<List<ByteString>> read = first.log().readEntries(0, 1, 1 << 20);
+        fixture.simulator.runFor(Duration.ofMinutes(1));
+
+        assertThat(read).isCompletedWithValue(List.of(createEntry(0)));
     }
 
     @Test

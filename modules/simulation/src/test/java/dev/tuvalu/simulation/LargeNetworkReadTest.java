@@ -7,25 +7,52 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.core.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeNetworkReadTest {
     private static final int DENSE_SHARD = 1;
+    private static final int MIN_NETWORK_BYTES = 256 << 10;
     private static final int REQUEST_COUNT = 200;
+
+    private final Scenario scenario = Scenario.startIdle(new ClusterSpec(2, 2, 2, ClusterSpec.DEFAULT.overrides())
+            .withOverrides("cluster.shards=1", "model.dimension=64", "model.hidden_units=512"));
+    private final SimulatedNode replica = scenario.cluster.getNode("replica-0");
+
+    @BeforeEach
+    void makeDenseNetworkStale() {
+        scenario.blockSteps(replica, DENSE_SHARD);
+        scenario.trainRange(0, 10);
+        scenario.simulator.runFor(ofSeconds(35));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A scoring read does not name the dense network that its replica has already fetched",
+            withExceptions = AssertionError.class)
+    void laggingReplicaFetchesAnUnchangedNetworkOnce() {
+        List<String> largeMessages = new ArrayList<>();
+        scenario.network.setMessageListener((_, target, methodName, sizeBytes) -> {
+            if (target.equals("replica-0") && sizeBytes > MIN_NETWORK_BYTES) {
+                largeMessages.add(methodName);
+            }
+        });
+
+        for (int index = 0; index < 10; index++) {
+            scenario.scoreCandidates(replica, /* allowStale= */ false);
+        }
+
+        assertThat(largeMessages).hasSizeLessThanOrEqualTo(1);
+    }
 
     /** A read holds 1 MB for the network, so 64 MiB suffice for fewer than 64 at a time. */
     @Test
     void laggingReplicaRefusesTheRequestsWhoseNetworksWouldNotFit() {
-        var scenario = Scenario.startIdle(new ClusterSpec(2, 2, 2, ClusterSpec.DEFAULT.overrides())
-                .withOverrides("cluster.shards=1", "model.dimension=64", "model.hidden_units=512"));
-        SimulatedNode replica = scenario.cluster.getNode("replica-0");
-        scenario.blockSteps(replica, DENSE_SHARD);
-        scenario.trainRange(0, 10);
-        scenario.simulator.runFor(ofSeconds(35));
-
         List<CompletableFuture<ScoreResponse>> calls = Stream.generate(() -> scenario.cluster
                         .getClient()
                         .scoreCandidates(

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Release;
 import dev.tuvalu.api.v1.UpgradeStatus;
 import dev.tuvalu.core.cluster.ClusterVersions;
@@ -16,9 +17,12 @@ import dev.tuvalu.core.storage.StoredPlacement;
 import dev.tuvalu.testkit.SimulatedMetadataStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster version during an upgrade from a release with version 1 to one with versions 1 and 2. */
 class UpgradeTest {
@@ -58,6 +62,36 @@ class UpgradeTest {
         cluster.runUntil(
                 "the removal", () -> cluster.getNode("ingest-0").getAdmin().removeNode("replica-1"), TIMEOUT);
         finalizeUpgrade();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only a controller's response or plan tells a node that the cluster's version is too new",
+            withExceptions = AssertionError.class)
+    void removedNodeOfTheOldReleaseReceivesNoStepAfterFinalization() {
+        SimulatedNode paused = cluster.getNode("replica-1");
+        restartNodes(
+                cluster.listNodes().stream()
+                        .filter(node -> !node.equals(paused))
+                        .toList(),
+                NEW_RELEASE);
+        paused.getProcess().pause();
+        cluster.listNodes(Role.COORDINATOR)
+                .forEach(node -> scenario.network.setPartitioned(node.getProcess(), paused.getProcess(), true));
+        cluster.runUntil(
+                "the node is missing",
+                () -> cluster.getNode("ingest-0").getView().isMissing("replica-1"),
+                TIMEOUT);
+        cluster.runUntil(
+                "the removal", () -> cluster.getNode("ingest-0").getAdmin().removeNode("replica-1"), TIMEOUT);
+        finalizeUpgrade();
+        Token token = scenario.sendBatch(1);
+
+        paused.getProcess().resume();
+        CompletableFuture<?> visibility = scenario.awaitVisibility(paused, token);
+        scenario.simulator.runFor(ofSeconds(5));
+
+        assertThat(visibility.state()).isNotEqualTo(Future.State.SUCCESS);
     }
 
     @Test

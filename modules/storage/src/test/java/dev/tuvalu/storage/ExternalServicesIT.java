@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.security.auth.login.Configuration;
 import org.apache.bookkeeper.auth.AuthCallbacks.GenericCallback;
@@ -56,6 +57,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stock bookies, and a stock ZooKeeper server, in the test's process. Neither authenticates its clients. */
 class ExternalServicesIT {
@@ -116,6 +118,22 @@ class ExternalServicesIT {
         }
 
         assertThat(ledgers.read(writer.getLedgerId(), 0, 1000, 1 << 20).join()).startsWith(createEntry(0));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "BookKeeper's client has one timeout for every read, whatever the entry's size",
+            withExceptions = AssertionError.class)
+    void entryThatTakesOverFiveSecondsIsRead() throws Exception {
+        String zooKeeper = startZooKeeper();
+        TestCluster cluster = createCluster("storage.zookeeper_servers = [\"" + zooKeeper + "\"]");
+        storageClass = SlowLinkStorage.class;
+        startBookies(cluster, zooKeeper);
+        resources.push(SlowLinkStorage.TEST_END::countDown);
+        LedgerStore ledgers = cluster.connect().ledgers();
+        LedgerWriter writer = createLedger(ledgers, 1);
+
+        assertThat(ledgers.read(writer.getLedgerId(), 0, 1, 1 << 20)).succeedsWithin(Duration.ofMinutes(1));
     }
 
     /** The client reads as it does from Tuvalu's own storage nodes, which a test cannot slow down in proportion to a read's size. */
@@ -241,6 +259,17 @@ class ExternalServicesIT {
         @Override
         public ByteBuf getEntry(long ledgerId, long entryId) throws IOException, BookieException {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(35));
+            return super.getEntry(ledgerId, entryId);
+        }
+    }
+
+    /** Delays a ledger's first entry as a link of 1 Mbit/s delays one of 4 MiB. BookKeeper instantiates it by reflection. */
+    public static final class SlowLinkStorage extends SortedLedgerStorage {
+        static final CountDownLatch TEST_END = new CountDownLatch(1);
+
+        @Override
+        public ByteBuf getEntry(long ledgerId, long entryId) throws IOException, BookieException {
+            var _ = Uninterruptibles.awaitUninterruptibly(TEST_END, Duration.ofSeconds(entryId == 0 ? 34 : 0));
             return super.getEntry(ledgerId, entryId);
         }
     }

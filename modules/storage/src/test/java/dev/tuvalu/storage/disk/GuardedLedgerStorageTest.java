@@ -5,12 +5,14 @@ import static dev.tuvalu.storage.disk.VerifyingEntryLoggerTest.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.tuvalu.storage.common.PrivateFields;
 import dev.tuvalu.storage.proto.StorageStop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GuardedLedgerStorageTest {
     private GuardedLedgerStorage storage;
@@ -38,6 +41,8 @@ class GuardedLedgerStorageTest {
         configuration.setBookieId("test");
         configuration.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 4);
         configuration.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 4);
+        configuration.setProperty(GuardedLedgerStorage.MAX_GARBAGE_AGE_PROPERTY, 0);
+        configuration.setUseTransactionalCompaction(true);
         var directories =
                 new LedgerDirsManager(configuration, new File[] {directory.toFile()}, new DiskChecker(0.999f, 0.999f));
         storage.initialize(
@@ -94,6 +99,41 @@ class GuardedLedgerStorageTest {
 
         assertThat(stops.getFirst().getLastEntryIdsMap()).containsEntry(LEDGER_ID, 0L);
         assertThat(storage.entryExists(LEDGER_ID, 0)).isTrue();
+    }
+
+    @Test
+    void compactionRemovesTheFileOfADeletedLedger() throws Exception {
+        assertThat(deleteLedgerAndCollectGarbage(Duration.ZERO)).doesNotExist();
+    }
+
+    @Test
+    @ExpectedToFail(value = "BookKeeper schedules compactions by the wall clock", withExceptions = AssertionError.class)
+    void compactionRemovesTheFileOfADeletedLedgerAfterABackwardClockStep() throws Exception {
+        assertThat(deleteLedgerAndCollectGarbage(Duration.ofDays(-1))).doesNotExist();
+    }
+
+    /**
+     * Returns the entry log that the deleted ledger shared with another one. The collector runs two hours after its last
+     * compactions, during which the wall clock has stepped by {@code clockStep}.
+     */
+    private Path deleteLedgerAndCollectGarbage(Duration clockStep) throws Exception {
+        storage.setMasterKey(LEDGER_ID + 1, StoredEntries.createLedgerKey());
+        storage.addEntry(createEntry(LEDGER_ID, 0));
+        storage.addEntry(createEntry(LEDGER_ID + 1, 0));
+        storage.flush();
+        Path entryLog = directory.resolve("current/%x.log".formatted(storage.getLocation(LEDGER_ID, 0) >> 32));
+        storage.rollEntryLog();
+        storage.deleteLedger(LEDGER_ID);
+        storage.flush();
+
+        var collector = PrivateFields.readField(
+                PrivateFields.readField(storage, "directoryStorage", Object.class), "gcThread", Runnable.class);
+        long lastCompactionMillis =
+                System.currentTimeMillis() - clockStep.plusHours(2).toMillis();
+        PrivateFields.writeField(collector, "lastMinorCompactionTime", lastCompactionMillis);
+        PrivateFields.writeField(collector, "lastMajorCompactionTime", lastCompactionMillis);
+        collector.run();
+        return entryLog;
     }
 
     private long readLastEntryId() throws Exception {

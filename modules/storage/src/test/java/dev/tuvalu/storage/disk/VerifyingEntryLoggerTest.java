@@ -192,10 +192,14 @@ class VerifyingEntryLoggerTest {
     }
 
     static ByteBuf createEntry(int entryId) throws Exception {
+        return createEntry(LEDGER_ID, entryId);
+    }
+
+    static ByteBuf createEntry(long ledgerId, int entryId) throws Exception {
         ByteBuf payload =
                 Unpooled.wrappedBuffer(TestLedgers.createEntry(entryId).toByteArray());
         return ByteBufList.coalesce((ByteBufList) DigestManager.instantiate(
-                        LEDGER_ID, new byte[0], DigestType.CRC32C, UnpooledByteBufAllocator.DEFAULT, false)
+                        ledgerId, new byte[0], DigestType.CRC32C, UnpooledByteBufAllocator.DEFAULT, false)
                 .computeDigestAndPackageForSending(entryId, entryId - 1, 0, payload, new byte[0], 0));
     }
 }
