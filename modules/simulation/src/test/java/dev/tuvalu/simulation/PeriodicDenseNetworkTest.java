@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.shard.ShardMethods;
 import dev.tuvalu.simulation.history.History;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeriodicDenseNetworkTest {
     private final Scenario scenario = Scenario.startBusy(new ClusterSpec(2, 4, 3, ClusterSpec.DEFAULT.overrides())
@@ -66,6 +68,38 @@ class PeriodicDenseNetworkTest {
 
         scenario.verifyConvergence();
         assertThat(history.isTrained(token)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Deferred offsets count for tokens without a time limit",
+            withExceptions = AssertionError.class)
+    void tokenIsNotReflectedOnceTheNetworkHasLackedItForOverASecond() {
+        SimulatedNode replica = scenario.cluster.getNode("replica-0");
+        Token token = Stream.generate(this::sendBatchToDenseShard)
+                .limit(10)
+                .filter(candidate -> isTokenReflected(replica, candidate)
+                        && !denseShard.isTokenCovered(candidate, denseShard.getHead()))
+                .findFirst()
+                .orElseThrow();
+
+        scenario.crashNodes(Role.TRAINER);
+        scenario.simulator.runFor(ofSeconds(3));
+
+        assertThat(isTokenReflected(replica, token))
+                .as("token_reflected")
+                .isEqualTo(denseShard.isTokenCovered(token, denseShard.getHead()));
+    }
+
+    private boolean isTokenReflected(SimulatedNode replica, Token token) {
+        ScoreRequest request = scenario.requests
+                .drawScoreRequest()
+                .setMinToken(token.encode())
+                .setMaxWaitMs(1000)
+                .build();
+        return scenario.cluster
+                .awaitResult(scenario.cluster.getClient().scoreCandidates(replica, request), Scenario.TIMEOUT)
+                .getTokenReflected();
     }
 
     private Token sendBatchToDenseShard() {

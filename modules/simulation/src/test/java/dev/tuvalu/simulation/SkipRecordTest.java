@@ -1,10 +1,14 @@
 package dev.tuvalu.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.RowsRequest;
+import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
@@ -13,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The reaction to skips on every replica of a cluster. Each swipe is a batch, which has one event of each user. */
 class SkipRecordTest {
@@ -168,6 +174,96 @@ class SkipRecordTest {
         assertDemotions(scenario, sendSwipes(scenario, "skip 0"));
     }
 
+    @Test
+    @ExpectedToFail(value = "Skip records expire later than their user's row", withExceptions = AssertionError.class)
+    void userWhoReturnsDirectlyAfterHerExpiryHasNoDemotions() {
+        var scenario = Scenario.startIdle(SPEC.withOverrides("features.user.ttl=5s"));
+        // A record's clock has units of 1,024 ms, so each round starts at another offset in that unit.
+        for (int round = 0; round < 3; round++) {
+            scenario.simulator.runFor(Duration.ofMillis(300));
+            sendSwipes(scenario, "skip 0, skip 0, skip 0");
+            scenario.simulator.runFor(Duration.ofMillis(4900));
+            waitUntilUsersAreAbsent(scenario);
+
+            assertDemotions(scenario, sendSwipes(scenario, "view 1"));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A record's clock cannot precede its cluster's start",
+            withExceptions = AssertionError.class)
+    void restoreIntoANewClusterKeepsTheIdleTimesOfRecords() throws IOException {
+        ClusterSpec spec = SPEC.withOverrides("features.user.ttl=30s");
+        var source = new LifecycleFixture(directory, spec);
+        sendSwipes(source.scenario, "skip 0, skip 0, skip 0");
+        source.scenario.simulator.runFor(Duration.ofSeconds(26));
+        var target = new LifecycleFixture(directory, spec);
+
+        target.restoreSnapshot(source.takeSnapshot());
+        waitUntilUsersAreAbsent(target.scenario);
+        target.scenario.simulator.runFor(Duration.ofSeconds(3));
+
+        assertDemotions(target.scenario, sendSwipes(target.scenario, "view 1"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A history omits the approvals and views beyond the previous duration",
+            withExceptions = AssertionError.class)
+    void higherDurationKeepsAnEndedDemotionEnded() throws IOException {
+        var source = new LifecycleFixture(directory, SPEC);
+        String views = String.join(", ", Collections.nCopies(10, "view 1"));
+        sendSwipes(source.scenario, "skip 0, skip 0, skip 0, like 0, " + views);
+        var target = new LifecycleFixture(directory, SPEC.withOverrides("model.skip_duration=8"));
+
+        target.restoreSnapshot(source.takeSnapshot());
+
+        assertDemotions(target.scenario, Token.EMPTY);
+    }
+
+    /** Holds if an eviction also removes the records, or if a snapshot has records without rows. */
+    @Test
+    @ExpectedToFail(
+            value = "An evicted user keeps her records, but a snapshot omits them",
+            withExceptions = AssertionError.class)
+    void restoreKeepsTheDemotionsOfEvictedUsers() throws IOException {
+        var fixture = new LifecycleFixture(directory, SPEC.withOverrides("table.max_rows=400", "cluster.shards=1"));
+        Scenario scenario = fixture.scenario;
+        sendSwipes(scenario, "skip 0, skip 0, skip 0");
+        for (long id = 1000; id < 3000; id += 50) {
+            scenario.simulator.runFor(Duration.ofMillis(100));
+            scenario.trainRange(id, id + 50);
+        }
+        waitUntilUsersAreAbsent(scenario);
+        Path snapshot = fixture.takeSnapshot();
+        SimulatedNode replica = scenario.cluster.getNode("replica-0");
+        List<Integer> expected = readDemotions(scenario, replica, USERS[0], sendSwipes(scenario, "view 1"));
+
+        fixture.restoreSnapshot(snapshot);
+
+        assertThat(readDemotions(scenario, replica, USERS[0], sendSwipes(scenario, "view 1")))
+                .isEqualTo(expected);
+    }
+
+    /** Waits for up to 10 s until no user of {@link #USERS} has a row. */
+    private static void waitUntilUsersAreAbsent(Scenario scenario) {
+        SimulatedCluster cluster = scenario.cluster;
+        var request = RowsRequest.newBuilder()
+                .setFeature("user")
+                .addAllIds(Longs.asList(USERS))
+                .build();
+        for (int attempt = 0; ; attempt++) {
+            RowsResponse response = cluster.awaitResult(
+                    cluster.getClient().getRows(cluster.getNode("replica-0"), request), Scenario.TIMEOUT);
+            if (!response.getPresentList().contains(true)) {
+                return;
+            }
+            checkState(attempt < 500, "a user still has a row: %s", response);
+            scenario.simulator.runFor(Duration.ofMillis(20));
+        }
+    }
+
     /** Sends each "ACTION CATEGORY [SKIP_FLAG]" of {@code swipes} after the acknowledgement of the previous one. */
     static Token sendSwipes(Scenario scenario, String swipes) {
         Token token = Token.EMPTY;
@@ -198,24 +294,30 @@ class SkipRecordTest {
         cluster.runUntil("the swipes are trained", () -> cluster.getHistory().isTrained(token), Scenario.TIMEOUT);
         for (SimulatedNode replica : cluster.listNodes(Role.REPLICA)) {
             for (long user : USERS) {
-                var request = ScoreRequest.newBuilder()
-                        .setIncludePredictions(true)
-                        .setMinToken(token.isEmpty() ? "" : token.encode())
-                        .setMaxWaitMs(5000)
-                        .addColumns(Column.newBuilder().setFeature("user").addIds(user));
-                Stream.of("clip", "author", "category")
-                        .forEach(feature -> request.addColumns(
-                                Column.newBuilder().setFeature(feature).addAllIds(CATEGORIES)));
-                ScoreResponse response = cluster.awaitResult(
-                        cluster.getClient().scoreCandidates(replica, request.build()), Scenario.TIMEOUT);
-                assertThat(IntStream.range(0, CATEGORIES.size())
-                                .filter(index -> response.getScores(index) != response.getPredictions(index))
-                                .boxed()
-                                .sorted(Comparator.comparingDouble(response::getScores)))
-                        .as("user %d on %s", user, response.getReplica())
+                assertThat(readDemotions(scenario, replica, user, token))
+                        .as("user %d on %s", user, replica.getName())
                         .containsExactlyElementsOf(
                                 Arrays.stream(expected).boxed().toList());
             }
         }
+    }
+
+    /** Returns the categories whose scores differ from their predictions, from the lowest score on. */
+    private static List<Integer> readDemotions(Scenario scenario, SimulatedNode replica, long user, Token token) {
+        var request = ScoreRequest.newBuilder()
+                .setIncludePredictions(true)
+                .setMinToken(token.isEmpty() ? "" : token.encode())
+                .setMaxWaitMs(5000)
+                .addColumns(Column.newBuilder().setFeature("user").addIds(user));
+        Stream.of("clip", "author", "category")
+                .forEach(feature -> request.addColumns(
+                        Column.newBuilder().setFeature(feature).addAllIds(CATEGORIES)));
+        ScoreResponse response = scenario.cluster.awaitResult(
+                scenario.cluster.getClient().scoreCandidates(replica, request.build()), Scenario.TIMEOUT);
+        return IntStream.range(0, CATEGORIES.size())
+                .filter(index -> response.getScores(index) != response.getPredictions(index))
+                .boxed()
+                .sorted(Comparator.comparingDouble(response::getScores))
+                .toList();
     }
 }

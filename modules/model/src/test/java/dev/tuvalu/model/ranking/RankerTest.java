@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RankerTest {
     private static final int CANDIDATE_COUNT = 100;
@@ -121,12 +122,7 @@ class RankerTest {
 
     @Test
     void topKOrdersEqualDemotedScoresByPrediction() {
-        var fixture = new Fixture(WATCH);
-        // A low bias of hate gives predictions that differ by less than the precision of their demoted scores.
-        var shape = new ModelShape(fixture.model.schema(), fixture.model.settings());
-        float[] parameters = fixture.network.getParameters().clone();
-        parameters[shape.getGlobalBiasOffset(2)] = -15;
-        fixture.network = new DenseNetwork(shape, parameters, new LabelWeights(3), ByteString.EMPTY);
+        Fixture fixture = createFixtureWithRareHate();
         var request = ScoreRequest.newBuilder().putAllObjectiveWeights(Map.of("hate", -1e6f));
         ScoreResponse all = fixture.rankCandidates(request, 5, 7);
 
@@ -137,6 +133,19 @@ class RankerTest {
         assertThat(top.getIndexesList())
                 .isEqualTo(sortCandidates(Comparator.comparingInt(fixture::getDepth)
                         .thenComparingDouble(candidate -> -all.getPredictions(candidate))));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A demoted sum has fewer digits than its prediction", withExceptions = AssertionError.class)
+    void demotedScoresAloneKeepTheOrderOfThePredictions() {
+        Fixture fixture = createFixtureWithRareHate();
+
+        ScoreResponse response =
+                fixture.rankCandidates(ScoreRequest.newBuilder().putObjectiveWeights("hate", -1e6f), 5, 7);
+
+        assertThat(sortCandidates(Comparator.comparingDouble(candidate -> -response.getScores(candidate))))
+                .isEqualTo(sortCandidates(Comparator.comparingInt(fixture::getDepth)
+                        .thenComparingDouble(candidate -> -response.getPredictions(candidate))));
     }
 
     @Test
@@ -221,6 +230,16 @@ class RankerTest {
         assertThat(response.getExplanations(candidate).getTermsList())
                 .map(term -> term == 0)
                 .isEqualTo(Lists.transform(response.getTermNamesList(), name -> name.contains("author")));
+    }
+
+    /** A low bias of hate gives predictions that differ by less than the precision of their demoted scores. */
+    private static Fixture createFixtureWithRareHate() {
+        var fixture = new Fixture(WATCH);
+        var shape = new ModelShape(fixture.model.schema(), fixture.model.settings());
+        float[] parameters = fixture.network.getParameters().clone();
+        parameters[shape.getGlobalBiasOffset(2)] = -15;
+        fixture.network = new DenseNetwork(shape, parameters, new LabelWeights(3), ByteString.EMPTY);
+        return fixture;
     }
 
     private static List<Integer> sortCandidates(Comparator<Integer> order) {

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SkipStoreTest {
     private static final int SEGMENT_COUNT = 4;
@@ -110,6 +111,16 @@ class SkipStoreTest {
 
         assertThat(readDemotions(1)).containsExactly(7L);
         assertThat(readDemotions(2)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The skips before an approval keep their positions", withExceptions = AssertionError.class)
+    void anApprovalCancelsTheEarlierSkipsOfItsCategory() {
+        commitSwipes(List.of(createSkip(1, 10), createSkip(1, 11), new Swipe(1, 12, SwipeKind.APPROVAL, List.of(7L))));
+
+        commitSwipes(List.of(createSkip(1, 13)));
+
+        assertThat(readDemotions(1)).isEmpty();
     }
 
     @ParameterizedTest
@@ -200,6 +211,24 @@ class SkipStoreTest {
         assertThat(countDemotedUsers(0, 150_000)).isZero();
         // The owner's history, and its demotions and those of the replica, in maps that have just grown.
         assertThat(memory.getSkipRecordBytes()).isLessThan(52_100_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A shard keeps the records of one user per ten rows", withExceptions = AssertionError.class)
+    void demotionsStayWhileTheShardHasCapacityForTheRowsOfAllUsers() {
+        var retention = new SkipRetention(Long.MAX_VALUE, 0, 0, /* rowCapacity= */ 1_000_000, 0);
+        demoteUsers(0, 100);
+
+        for (int first = 1000; first < 200_000; first += 1000) {
+            clockMillis += 1024;
+            commitSwipes(
+                    LongStream.range(first, first + 1000)
+                            .mapToObj(user -> createSkip(user, 0))
+                            .toList(),
+                    retention);
+        }
+
+        assertThat(countDemotedUsers(0, 100)).isEqualTo(100);
     }
 
     @Test
