@@ -23,13 +23,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ambiguous files that the readers refuse, and similar ordinary files that they accept. */
 class AmbiguousFilesTest {
-    private static final EventSchema SCHEMA = TestSchemas.parseSchema("""
+    private static final String FEATURES = """
             model.features = [user, tags]
             features { user.id_type = string, tags { id_type = string, max_ids = 3, optional = true } }
-            """);
+            """;
+    private static final EventSchema SCHEMA = TestSchemas.parseSchema(FEATURES);
+    private static final EventSchema OBJECTIVES_SCHEMA =
+            TestSchemas.parseSchema(FEATURES + "model.objectives = [finish, like]");
 
     @TempDir
     Path directory;
@@ -90,6 +94,21 @@ class AmbiguousFilesTest {
         for (IntFunction<Object> generator : generators) {
             assertThat(loadTexts(formatUsers(10_000, generator)).eventCount()).isEqualTo(10_000);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "Chance explains a few IDs that end in zeros", withExceptions = AssertionError.class)
+    void reportsAFewRoundedIdsAmongExactOnes() {
+        assertThat(readMessages(
+                        formatUsers(3000, index -> index % 1000 == 0 ? drawId(19) / 10_000 * 10_000 : drawId(19))))
+                .contains("after 15 digits");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Lists without a common part look like slugs", withExceptions = AssertionError.class)
+    void reportsListsWhosePartsOccurOnce() {
+        assertThat(readMessages(formatTags(List.of("surf-jazz", "pasta-yoga", "chess-golf"))))
+                .contains("--list-separator");
     }
 
     @Test
@@ -211,6 +230,40 @@ class AmbiguousFilesTest {
                 .isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"user,like,late\nann,1,1", "user,like,late,button\nann,1,true,heart"})
+    void acceptsSwipesAndAFileOfLateLabelsWithUnusedColumns(String lateFile) throws IOException {
+        SortedEvents.Summary summary =
+                loadTexts(OBJECTIVES_SCHEMA, false, "user,finish,like,is_muted\nann,1,0,1\nbob,0,0,0", lateFile);
+
+        assertThat(summary.eventCount()).isEqualTo(3);
+        assertThat(summary.lateCount()).isEqualTo(1);
+        assertThat(summary.notices()).anyMatch(notice -> notice.contains("[late]") && notice.contains("is_muted"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "user,like,late\nann,0,0\nann,1,1%user,like,delayed\nbob,0,0\nbob,1,1",
+                "{'user':'ann','like':0}\n{'user':'ann','like':1,'late':true}%user,like,delayed\nbob,1,1",
+                "user,tags,like\nann,x,0%user,topics,like,late\nann,x,1,1"
+            })
+    void refusesARenamedColumnBesideLateLabels(String files) {
+        assertThatIOException()
+                .isThrownBy(() -> loadTexts(
+                        OBJECTIVES_SCHEMA, false, files.replace('\'', '"').split("%")))
+                .withMessageContaining("instead; rename them");
+    }
+
+    /** Returns the error, or else the notes. */
+    private String readMessages(String text) {
+        try {
+            return loadTexts(text).notices().toString();
+        } catch (IOException error) {
+            return error.toString();
+        }
+    }
+
     private long drawId(int digitCount) {
         long scale = (long) Math.pow(10, digitCount - 1);
         return random.nextLong(2 * scale, 9 * scale);
@@ -235,13 +288,18 @@ class AmbiguousFilesTest {
     }
 
     private SortedEvents.Summary loadTexts(boolean skipInvalid, String... texts) throws IOException {
+        return loadTexts(SCHEMA, skipInvalid, texts);
+    }
+
+    private SortedEvents.Summary loadTexts(EventSchema schema, boolean skipInvalid, String... texts)
+            throws IOException {
         var options = new InputOptions(
                 Map.of(), List.of(), true, skipInvalid, InputOptions.Values.DEFAULTS, InputOptions.Events.DEFAULTS);
         var files = new ArrayList<Path>();
         for (String text : texts) {
             files.add(Files.writeString(directory.resolve("part-" + files.size()), text));
         }
-        try (var events = SortedEvents.loadFiles(files, SCHEMA, options)) {
+        try (var events = SortedEvents.loadFiles(files, schema, options)) {
             return events.getSummary();
         }
     }

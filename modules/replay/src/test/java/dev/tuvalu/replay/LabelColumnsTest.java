@@ -52,6 +52,32 @@ class LabelColumnsTest {
     }
 
     @Test
+    void readsDecimalFlags() throws IOException {
+        String header = "user,clip,watch,late,skip\n";
+
+        assertThat(replayText(header + "1,2,5,0.000,1.00\n1,2,5,1.000,0e0"))
+                .isEqualTo(replayText(header + "1,2,5,0,1\n1,2,5,1,0"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"np.int64(1)", "np.True_"})
+    void readsNumPyScalarsInObjects(String like) throws IOException {
+        assertThat(replayText("user\tclip\tlabels\tweights\tlate\n1\t2\t{'watch': np.float64(12.5), 'like': " + like
+                        + "}\t{'watch': np.float64(nan), np.str_('like'): np.float32(10.0)}\t1"))
+                .isEqualTo(replayText(CSV));
+    }
+
+    @Test
+    void objectiveWeightOfZeroOmitsItsLabel() throws IOException {
+        String text = HEADER + "1,2,12.5,1,0,,\n1,3,4,1,2,,\n1,4,,1,0.0,1,like\n1,5,7,-1,0,,\n1,6,1,,0,,";
+
+        assertThat(replayText(text)).isEqualTo(replayText(HEADER + "1,2,12.5,,,,\n1,3,4,1,2,,\n1,5,7,,,,\n1,6,1,,,,"));
+        assertThat(listNotices(text, Map.of()))
+                .anyMatch(notice -> notice.startsWith("omitted labels with the weight 0: 3"))
+                .anyMatch(notice -> notice.startsWith("skipped events whose labels all have the weight 0: 1"));
+    }
+
+    @Test
     void readsTheSameBatchFromParquetStructs() throws IOException {
         assertThat(replayFile(Path.of("../dataset/src/test/resources/parquet/amounts.parquet"), SCHEMA, Map.of()))
                 .isEqualTo(replayText(CSV));
@@ -98,7 +124,10 @@ class LabelColumnsTest {
             1e99,0,,,     | (watch): "1e99" is not a finite amount
             12f,0,,,      | (watch): "12f"
             1,1.5,,,      | (like): "1.5" is not false, true or a number from 0 to 1
-            1,1,0,,       | (weight_like): "0" is not a number above 0
+            1,1,-1,,      | (weight_like): "-1" is not a number above 0
+            ,,0,,like     | (weight_like): "0" omits a label, but the row has none
+            1,1,,0.5,     | (late): "0.5" is not 0, 1, false or true
+            "1,5",1,,,    | decimal comma
             1,1,,maybe,   | (late): "maybe" is not 0, 1, false or true; --column late= ignores the column
             ,,,true,like  | (late): "true" requires a label of [watch, like]
             """)

@@ -34,7 +34,7 @@ public final class DecimalNumbers {
                 if (number.abs().compareTo(MAX_EXACT_DOUBLE) > 0) {
                     throw new IllegalArgumentException(LOST_DIGITS);
                 }
-                if (number.scale() == 3 && THOUSANDS_GROUP.matcher(text).matches()) {
+                if (number.scale() == 3 && mayHaveThousandsSeparator(text)) {
                     throw new IllegalArgumentException("may have a thousands separator, so export the column as text");
                 }
                 return number.longValueExact();
@@ -55,7 +55,7 @@ public final class DecimalNumbers {
     }
 
     /** Returns NaN unless {@code text} is a decimal number. */
-    static double parseNumber(String text) {
+    public static double parseNumber(String text) {
         long shortInteger = parseShortInteger(text);
         if (shortInteger >= 0) {
             return (double) shortInteger;
@@ -70,6 +70,11 @@ public final class DecimalNumbers {
 
     public static boolean isNumber(String text) {
         return DECIMAL.matcher(text).matches();
+    }
+
+    /** Tests for a number such as 34.500, which is 34500 in many locales. */
+    public static boolean mayHaveThousandsSeparator(String text) {
+        return THOUSANDS_GROUP.matcher(text).matches();
     }
 
     /** Refuses a number whose exponent replaces digits, as in 1.23457E+11, to which a spreadsheet rounds. */

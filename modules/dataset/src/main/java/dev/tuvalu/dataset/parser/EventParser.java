@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the columns of an event, and converts their text to values. Every format's values are parsed here. */
@@ -44,6 +45,12 @@ public final class EventParser implements RecordType {
     private final boolean timestampRequired;
     /** The column that is being parsed, for the error message. */
     private int currentColumn;
+
+    private boolean fileHasLateColumn;
+    private boolean fileHasTimelyEvent;
+
+    /** Whether each file with the column {@code late} has only late events. */
+    private boolean areLateEventsSeparate = true;
 
     public EventParser(EventSchema schema, InputOptions options, TimestampParser timestamps, Notices notices) {
         Map<String, String> columnNames = options.columnNames();
@@ -89,6 +96,8 @@ public final class EventParser implements RecordType {
                 }
             }
             Event.Outcome outcome = outcomes.parseOutcome(record);
+            fileHasLateColumn |= outcomeColumns.late() >= 0 && record.getValue(outcomeColumns.late()) != null;
+            fileHasTimelyEvent |= !outcome.details().late();
             EventTimestamp timestamp =
                     parseTimestamp(record, outcome.hasUnknownAction() ? skippedTimestamps : timestamps);
             return new Event(rowNumber, timestamp, ids.build().toArray(), idCounts, outcome);
@@ -127,8 +136,21 @@ public final class EventParser implements RecordType {
         return outcomeColumns.listLabelColumns();
     }
 
+    /** A file of swipes needs no {@code late}, and a file of late events only some of the labels. */
+    @Override
+    public boolean isAbsenceExpected(int column, IntPredicate fileHasColumn) {
+        return areLateEventsSeparate
+                && outcomeColumns.late() >= 0
+                && (fileHasColumn.test(outcomeColumns.late())
+                        ? listLabelColumns().contains(column)
+                        : column == outcomeColumns.late());
+    }
+
     @Override
     public void finishFile() throws IOException {
+        areLateEventsSeparate &= !(fileHasLateColumn && fileHasTimelyEvent);
+        fileHasLateColumn = false;
+        fileHasTimelyEvent = false;
         for (IdParser parser : idParsers) {
             parser.finishFile();
         }

@@ -10,6 +10,7 @@ import dev.tuvalu.dataset.reader.RecordReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,8 @@ final class LabelsParser {
     /** Objects, structs and maps differ only in their punctuation: {'a': 1}, {a=1}, {a -> 1}, [('a', 1)], "a"=>"1". */
     private static final Splitter TOKENS =
             Splitter.onPattern("[-=]>|[\\[\\]{}()'\":=,;|]").trimResults().omitEmptyStrings();
+
+    private static final Pattern NUMPY_BOOLEAN = Pattern.compile("\\bnp\\.(True|False)_\\b");
 
     private LabelsParser() {}
 
@@ -47,7 +50,7 @@ final class LabelsParser {
     /** Returns the text of each named objective's value by column, or the empty string for a null. */
     static Map<Integer, String> parseObject(String text, ObjectiveColumns object, Columns columns) {
         Map<Integer, String> values = new HashMap<>();
-        List<String> tokens = TOKENS.splitToList(text);
+        List<String> tokens = splitTokens(text);
         for (int index = 0; index < tokens.size(); index++) {
             int column = object.findFieldColumn(tokens.get(index), columns);
             String value = index + 1 < tokens.size() ? tokens.get(index + 1) : "";
@@ -70,7 +73,7 @@ final class LabelsParser {
 
     /** Refuses text that may hold labels without their objectives' names, such as [1, 0]. */
     static void checkNoUnnamedLabels(String text) {
-        List<String> values = TOKENS.splitToStream(text)
+        List<String> values = splitTokens(text).stream()
                 .flatMap(Splitter.on(' ').omitEmptyStrings()::splitToStream)
                 .filter(token -> !IdParser.NULL_MARKERS.contains(token))
                 .toList();
@@ -78,5 +81,14 @@ final class LabelsParser {
                 !text.contains(RecordReader.NESTED_VALUE)
                         && (values.isEmpty() || values.stream().anyMatch(value -> Float.isNaN(parseLabel(value)))),
                 "does not name the objectives of its labels; write a column per objective, or an object; --column labels= ignores the column");
+    }
+
+    private static List<String> splitTokens(String text) {
+        return TOKENS.splitToList(
+                text.contains("np.")
+                        ? NUMPY_BOOLEAN
+                                .matcher(ListParser.unwrapNumPyScalars(text))
+                                .replaceAll("$1")
+                        : text);
     }
 }

@@ -120,6 +120,11 @@ public final class ListParser {
         }
     }
 
+    /** Replaces each scalar such as np.int64(1) by its value. */
+    static String unwrapNumPyScalars(String text) {
+        return text.contains("np.") ? NUMPY_SCALAR.matcher(text).replaceAll("$1$2") : text;
+    }
+
     static boolean isRVector(String value) {
         return value.stripLeading().startsWith("c(");
     }
@@ -168,7 +173,7 @@ public final class ListParser {
     }
 
     private TextList splitBracketedContent(String source, ImmutableSet<String> unquotedNullMarkers) {
-        String content = source.contains("np.") ? NUMPY_SCALAR.matcher(source).replaceAll("$1$2") : source;
+        String content = unwrapNumPyScalars(source);
         if ((content.indexOf('\'') >= 0 || content.indexOf('"') >= 0)
                 && QUOTED_ELEMENT_START.matcher(content).find()) {
             var unquotedElements = new ArrayList<String>();

@@ -70,6 +70,7 @@ record OutcomeColumns(int action, ObjectiveColumns labels, int weight, Objective
         Stream.concat(Stream.of(result.weight), result.weights.columnsByObjective().values().stream())
                 .filter(column -> column >= 0)
                 .forEach(columns::markAsNumeric);
+        labelColumns.values().forEach(columns::markAsLabel);
         return result;
     }
 

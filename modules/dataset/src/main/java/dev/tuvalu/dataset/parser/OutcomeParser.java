@@ -41,6 +41,9 @@ final class OutcomeParser {
     /** The column that is being parsed, for the error message. */
     private int currentColumn;
 
+    /** A bit for each objective whose weight is 0 in the current row. */
+    private int zeroWeightMask;
+
     OutcomeParser(EventSchema schema, InputOptions options, Columns columns, OutcomeColumns fields, Notices notices) {
         defaultAction = options.events().defaultAction();
         checkArgument(
@@ -85,6 +88,10 @@ final class OutcomeParser {
             float weight = parseWeight(record);
             ImmutableDoubleArray objectiveWeights = parseObjectiveWeights(record, weight);
             Event.Outcome labeled = parseLabels(record);
+            if (labeled != null && labeled.omittedMask() == allObjectives) {
+                recordNotice("skipped events whose labels all have the weight 0", record);
+                weight = 0;
+            }
             Event.Outcome outcome = labeled == null ? parseAction(record) : labeled;
             Boolean skip = parseFlag(record, fields.skip(), "skip");
             boolean late = Boolean.TRUE.equals(parseFlag(record, fields.late(), "late"));
@@ -115,15 +122,21 @@ final class OutcomeParser {
                         LabelsParser.parseLabel(text.strip()), maxValues.containsKey(objectives.get(objective)));
     }
 
-    /** Returns null if the row has no label. */
+    /** Returns null if the row has no label. A label whose weight is 0 is omitted, and not validated. */
     private Event.@Nullable Outcome parseLabels(RecordReader record) {
         String objectText = selectObject(record, fields.labels());
         Map<Integer, String> objectValues = parseObject(fields.labels(), objectText);
         int positiveMask = 0;
         int omittedMask = allObjectives;
         boolean isBinary = true;
+        boolean hasLabel = false;
         for (int objective = 0; objective < labels.length; objective++) {
             String text = selectValue(record, labelColumns.get(objective), fields.labels(), objectValues);
+            hasLabel |= text != null;
+            if (text != null && (zeroWeightMask >> objective & 1) != 0) {
+                recordNotice("omitted labels with the weight 0", record);
+                text = null;
+            }
             float label = text == null ? 0 : parseLabel(record, objectives.get(objective), text);
             labels[objective] = label;
             positiveMask |= label > 0 ? 1 << objective : 0;
@@ -132,7 +145,7 @@ final class OutcomeParser {
         }
         if (objectValues.isEmpty() && !isMissing(objectText)) {
             currentColumn = fields.labels().objectColumn();
-            if (omittedMask == allObjectives) {
+            if (!hasLabel) {
                 LabelsParser.checkNoUnnamedLabels(getRequiredText(objectText));
             }
             recordNotice("ignored values of labels that name no objective", record);
@@ -140,9 +153,9 @@ final class OutcomeParser {
         OutcomeDetails details = isBinary
                 ? OutcomeDetails.NONE
                 : new OutcomeDetails(ImmutableDoubleArray.copyOf(labels), ImmutableDoubleArray.of(), false);
-        return omittedMask == allObjectives
-                ? null
-                : new Event.Outcome(Event.Outcome.NO_ACTION, 0, positiveMask, omittedMask, 1, null, details);
+        return hasLabel
+                ? new Event.Outcome(Event.Outcome.NO_ACTION, 0, positiveMask, omittedMask, 1, null, details)
+                : null;
     }
 
     private float parseLabel(RecordReader record, String objective, String text) {
@@ -168,6 +181,13 @@ final class OutcomeParser {
             throw new InvalidRowException("%s: the row has neither an action nor a label of %s"
                     .formatted(record.describeLocation(currentColumn), objectives));
         }
+        if (zeroWeightMask != 0) {
+            int column = weightColumns.get(Integer.numberOfTrailingZeros(zeroWeightMask));
+            currentColumn = column < 0 || isMissing(record.getValue(column))
+                    ? fields.weights().objectColumn()
+                    : column;
+            throw new IllegalArgumentException("omits a label, but the row has none; an action needs weights above 0");
+        }
         Event.Outcome outcome = actions.parseAction(
                 defaultAction != null && isMissing(value) ? defaultAction : getRequiredText(value),
                 () -> record.describeLocation(fields.action()));
@@ -183,9 +203,9 @@ final class OutcomeParser {
         if (isMissing(text)) {
             return null;
         }
-        Boolean flag = LabelsParser.findLabel(getRequiredText(text));
-        checkArgument(flag != null, "is not 0, 1, false or true; --column %s= ignores the column", field);
-        return flag;
+        float flag = LabelsParser.parseLabel(getRequiredText(text));
+        checkArgument(flag == 0 || flag == 1, "is not 0, 1, false or true; --column %s= ignores the column", field);
+        return flag == 1;
     }
 
     private float parseWeight(RecordReader record) {
@@ -217,9 +237,14 @@ final class OutcomeParser {
             recordNotice("ignored values of weights that name no objective", record);
         }
         boolean hasWeight = false;
+        zeroWeightMask = 0;
         for (int objective = 0; objective < weights.length; objective++) {
             String text = selectValue(record, weightColumns.get(objective), fields.weights(), objectValues);
             float weight = text == null ? 1 : LabelsParser.parseNumber(text);
+            if (weight == 0) {
+                zeroWeightMask |= 1 << objective;
+                weight = 1;
+            }
             if (!Limits.isValidWeight(weight)) {
                 throw new IllegalArgumentException("is not %s; --column %s= ignores the column"
                         .formatted(Limits.WEIGHT_RANGE, OutcomeColumns.formatWeightField(objectives.get(objective))));

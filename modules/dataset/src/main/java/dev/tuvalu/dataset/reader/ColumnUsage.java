@@ -52,6 +52,7 @@ final class ColumnUsage {
     /** Bounds the memory for JSON whose keys are data. */
     private static final int MAX_UNUSED_NAMES = 4096;
 
+    private final RecordType type;
     private final Columns columns;
     private final Notices notices;
     private final List<Set<ValueType>> valueTypesByColumn = new ArrayList<>();
@@ -70,8 +71,9 @@ final class ColumnUsage {
 
     private final Map<Set<String>, FileColumns> files = new LinkedHashMap<>();
 
-    ColumnUsage(Columns columns, Notices notices) {
-        this.columns = columns;
+    ColumnUsage(RecordType type, Notices notices) {
+        this.type = type;
+        this.columns = type.getColumns();
         this.notices = notices;
         for (int column = 0; column < columns.getCount(); column++) {
             valueTypesByColumn.add(EnumSet.noneOf(ValueType.class));
@@ -150,15 +152,27 @@ final class ColumnUsage {
                 .filter(name -> absentNames.stream().anyMatch(absentName -> !areDistinct(absentName, name)))
                 .toList();
         if (!replacements.isEmpty()) {
-            throw new IOException(
-                    "%s%s, and has %s instead; rename them, or read the files in separate commands with --column"
-                            .formatted(
-                                    file.fileNamesByUnusedName().get(replacements.getFirst()),
-                                    difference,
-                                    Columns.formatNames(replacements)));
+            String statement = "%s%s, and has %s"
+                    .formatted(
+                            file.fileNamesByUnusedName().get(replacements.getFirst()),
+                            difference,
+                            Columns.formatNames(replacements));
+            if (absentNames.stream().anyMatch(name -> mayBeRenamed(name, file))) {
+                throw new IOException(
+                        statement + " instead; rename them, or read the files in separate commands with --column");
+            }
+            notices.addStatement(statement + ", which are ignored");
+            return;
         }
         notices.recordOccurrence(
                 "differences between the files' columns", () -> "that " + file.fileName() + difference);
+    }
+
+    private boolean mayBeRenamed(String absentName, FileColumns file) {
+        return !type.isAbsenceExpected(
+                        columns.findColumn(absentName),
+                        column -> file.usedNames().contains(columns.getName(column)))
+                && file.unusedNames().stream().anyMatch(name -> !areDistinct(absentName, name));
     }
 
     /**

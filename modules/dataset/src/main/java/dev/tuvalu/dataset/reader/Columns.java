@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** The distinct columns that are read from every file. A column is referenced by its index here, not in a file. */
 public final class Columns {
     private static final int MAX_LISTED_NAMES = 30;
+
+    /** Digits with a comma, or with several points. */
+    private static final Pattern LOCALIZED_NUMBER = Pattern.compile("[+-]?\\d+(?:,|\\.\\d+[.,])\\d[\\d.,]*");
 
     private final List<String> names = new ArrayList<>();
     private final Map<String, String> requiredNamesByField = new LinkedHashMap<>();
@@ -39,6 +43,7 @@ public final class Columns {
     private Predicate<String> isWeightName = _ -> false;
 
     private final Set<Integer> numericColumns = new HashSet<>();
+    private final Set<Integer> labelColumns = new HashSet<>();
 
     /** The columns whose values are in the names of the current file's directories. */
     private Set<String> partitionNames = Set.of();
@@ -155,6 +160,10 @@ public final class Columns {
             problem += "; the record " + describeMissingColumns(record.getColumnNames());
         } else if (value != null && IdParser.NULL_MARKERS.contains(value)) {
             problem += "; --null TEXT reads it as a missing value";
+        } else if (value != null
+                && holdsNumbers(column)
+                && LOCALIZED_NUMBER.matcher(value.strip()).matches()) {
+            problem += "; it has a decimal comma or a thousands separator, so export numbers in the form 1234.5";
         }
         return new InvalidRowException(record.describeLocation(column) + " (" + getName(column) + "): " + problem);
     }
@@ -162,6 +171,15 @@ public final class Columns {
     /** Marks the column of a weight or of a feature's number. */
     public void markAsNumeric(int column) {
         numericColumns.add(column);
+    }
+
+    /** Marks the column of an objective's label. */
+    public void markAsLabel(int column) {
+        labelColumns.add(column);
+    }
+
+    boolean holdsNumbers(int column) {
+        return numericColumns.contains(column) || labelColumns.contains(column);
     }
 
     /** Returns the text of a floating-point NaN. In pandas it is a missing value, but as a weight or a feature's number it is an error. */

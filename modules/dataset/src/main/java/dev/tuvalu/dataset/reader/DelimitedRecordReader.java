@@ -132,6 +132,10 @@ final class DelimitedRecordReader implements RecordReader {
         return positions[column] < 0 ? describeLine() : describeLine() + ", column " + (positions[column] + 1);
     }
 
+    String getDelimiter() {
+        return header.delimiter();
+    }
+
     @Override
     public List<String> getColumnNames() {
         return columnNames;

@@ -31,7 +31,7 @@ public final class InputScanner {
         this.type = type;
         this.options = options;
         this.notices = notices;
-        this.usage = new ColumnUsage(type.getColumns(), notices);
+        this.usage = new ColumnUsage(type, notices);
     }
 
     /** Returns the number of rows, the invalid ones included. */
@@ -47,12 +47,17 @@ public final class InputScanner {
                         RecordReader records = readers.openReader(file, bytes)) {
                     if (records != null) {
                         hasContent = true;
+                        var numbers = new AmbiguousNumbers(
+                                type.getColumns(), options.values().nullTexts(), notices);
                         scanRecords(
                                 new ResolvedRecordReader(
                                         records,
                                         partitionValues,
                                         options.values().nullTexts()),
+                                numbers,
                                 consumer);
+                        numbers.finishFile(records instanceof DelimitedRecordReader text
+                                && text.getDelimiter().equals(";"));
                     }
                 }
                 usage.finishFile(InputFiles.getDisplayName(file));
@@ -84,7 +89,8 @@ public final class InputScanner {
         return rowCount;
     }
 
-    private void scanRecords(RecordReader records, RecordConsumer consumer) throws IOException {
+    private void scanRecords(RecordReader records, AmbiguousNumbers numbers, RecordConsumer consumer)
+            throws IOException {
         while (true) {
             try {
                 if (!records.readRecord()) {
@@ -92,6 +98,7 @@ public final class InputScanner {
                 }
                 usage.addRecord(records);
                 consumer.acceptRecord(records, rowCount + 1);
+                numbers.addRecord(records);
             } catch (InvalidRowException error) {
                 if (!options.skipInvalid()) {
                     throw new IOException(error.getMessage() + "; --skip-invalid skips such rows", error);

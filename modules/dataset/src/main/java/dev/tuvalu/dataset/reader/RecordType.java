@@ -3,6 +3,7 @@ package dev.tuvalu.dataset.reader;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link RecordReader} must know about the records of its file: events, or the rows of an import. */
@@ -20,6 +21,11 @@ public interface RecordType {
     /** Returns the columns of which any one suffices to label a record. */
     default List<Integer> listLabelColumns() {
         return List.of();
+    }
+
+    /** Tests, after the last file, whether a file's kind explains that it lacks {@code column}, so that no renaming is assumed. */
+    default boolean isAbsenceExpected(int column, IntPredicate fileHasColumn) {
+        return false;
     }
 
     /** Checks what only all values of the file show. */

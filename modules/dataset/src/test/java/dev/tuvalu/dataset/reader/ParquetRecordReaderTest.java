@@ -1,5 +1,6 @@
 package dev.tuvalu.dataset.reader;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -15,8 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixtures come from another implementation of the format, through {@code parquet/generate.py}. */
 class ParquetRecordReaderTest {
@@ -166,6 +170,29 @@ class ParquetRecordReaderTest {
         assertThatIOException()
                 .isThrownBy(() -> readEvents(FEATURES, file))
                 .withMessageContaining("pass it as an uncompressed regular file");
+    }
+
+    /** Changes the type of the column "user" in a fixture's stored Arrow schema, which alone identifies a duration. */
+    @Test
+    @ExpectedToFail(value = "The reader ignores the stored Arrow schema", withExceptions = AssertionError.class)
+    void reportsAUsedColumnWhoseArrowTypeIsADuration() throws IOException {
+        int userTypeOffset = 327;
+        byte durationTypeId = 18;
+        String content = Pattern.compile("/{5}[A-Za-z0-9+/=]+")
+                .matcher(Files.readString(locateFixture("nested"), ISO_8859_1))
+                .replaceFirst(match -> {
+                    byte[] arrowSchema = Base64.getDecoder().decode(match.group());
+                    arrowSchema[userTypeOffset] = durationTypeId;
+                    return Base64.getEncoder().encodeToString(arrowSchema);
+                });
+        Path file = Files.writeString(directory.resolve("events"), content, ISO_8859_1);
+        EventSchema schema = TestSchemas.parseSchema(
+                "model { features = [user], objectives = [finish] }, features.user { side = candidate, id_type = string }");
+
+        try (var history = SortedEvents.loadFiles(List.of(file), schema, InputOptions.DEFAULTS)) {
+            assertThat(history.getSummary().notices())
+                    .anyMatch(notice -> notice.contains("user") && notice.contains("duration"));
+        }
     }
 
     private static Path locateFixture(String name) {
