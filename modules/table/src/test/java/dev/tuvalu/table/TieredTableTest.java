@@ -15,8 +15,10 @@ import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.proto.DormantImage;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.storage.RowFiles;
 import dev.tuvalu.table.codec.UpdateEncoding;
+import dev.tuvalu.table.dormant.DormantDigest;
 import dev.tuvalu.table.dormant.DormantDisk;
 import dev.tuvalu.table.dormant.DormantDisk.Limits;
 import dev.tuvalu.table.dormant.DormantDisk.Threads;
@@ -369,17 +371,9 @@ class TieredTableTest {
     @ParameterizedTest
     @ValueSource(ints = {8_000, 80_000})
     void diskWithSpaceForOneRewriteFinishesItsFilesSoonAfterAStreamOfNewRows(int capacity) throws IOException {
-        rowCapacity = capacity;
-        encoder.setRowCapacity(rowCapacity);
-        long fileBytes = FileLayout.estimateShardBytes(owner.getDormantTier().getShape(), 4, capacity) / 4;
-        ShardTable standby = createTable(createMemory(new SimulatedRowFiles(), fileBytes * 53 / 10), true);
-        int stepRowCount = capacity / 100;
+        ShardTable standby = createStandbyWithSpaceForOneRewrite(capacity);
 
-        for (long firstId = 0; firstId < 3L * capacity; firstId += stepRowCount) {
-            reference.clockMillis += 100;
-            applyStep(trainKeys(TestShard.createKeys(1, firstId, firstId + stepRowCount)), standby);
-            simulator.runFor(Duration.ofMillis(100));
-        }
+        streamNewRows(standby, 0, 300);
         simulator.runFor(Duration.ofSeconds(30));
 
         assertThat(standby.getDormantTier().getError()).isEmpty();
@@ -387,6 +381,46 @@ class TieredTableTest {
         assertThat(digestDormantRows(standby)).isEqualTo(digestDormantRows(owner));
         assertThat(standby.getDormantTier().getDisk().getUsedBytes())
                 .isEqualTo(owner.getDormantTier().getDisk().getUsedBytes());
+    }
+
+    /** The owner's disk keeps up, so its digests are those of its files. */
+    @ParameterizedTest
+    @ValueSource(ints = {8_000, 80_000})
+    void diskWithSpaceForOneRewriteReturnsDigestsDuringAStreamOfNewRows(int capacity) throws IOException {
+        ShardTable standby = createStandbyWithSpaceForOneRewrite(capacity);
+        streamNewRows(standby, 0, 100);
+
+        for (int firstStep = 100; firstStep < 300; firstStep += 20) {
+            CompletableFuture<List<DormantDigest>> expected = requestDigests(owner);
+            CompletableFuture<List<DormantDigest>> actual = requestDigests(standby);
+            streamNewRows(standby, firstStep, firstStep + 20);
+
+            assertThat(actual).as("digests before step %d", firstStep).isCompletedWithValue(awaitResult(expected));
+        }
+        simulator.runFor(Duration.ofSeconds(30));
+
+        assertThat(standby.getDormantTier().getError()).isEmpty();
+        assertThat(standby.getDormantTier().getDisk().hasPendingFile()).isFalse();
+    }
+
+    @Test
+    void returnsTheDigestsOfGenerationsThatAreReplacedBeforeTheirFiles() throws IOException {
+        ShardTable standby = createTable(createMemory(new SimulatedRowFiles()), true);
+        List<EncodedStep> steps = new ArrayList<>();
+        List<List<DormantDigest>> expected = new ArrayList<>();
+        for (List<Key> keys : Lists.partition(ALL_KEYS, 300)) {
+            steps.add(trainKeys(keys));
+            expected.add(awaitResult(requestDigests(owner)));
+        }
+
+        List<CompletableFuture<List<DormantDigest>>> actual = new ArrayList<>();
+        for (EncodedStep step : steps) {
+            applyStep(step, standby);
+            actual.add(requestDigests(standby));
+        }
+
+        assertThat(awaitResult(LoopFutures.collectValues(actual))).isEqualTo(expected);
+        assertThat(standby.getDormantTier().getDisk().getOpenedFileCount()).isEqualTo(countCurrentFiles());
     }
 
     @Test
@@ -556,6 +590,29 @@ class TieredTableTest {
         }
 
         assertThat(owner.getRowCount()).isEqualTo(rowCapacity);
+    }
+
+    private ShardTable createStandbyWithSpaceForOneRewrite(int capacity) throws IOException {
+        rowCapacity = capacity;
+        encoder.setRowCapacity(rowCapacity);
+        long fileBytes = FileLayout.estimateShardBytes(owner.getDormantTier().getShape(), 4, capacity) / 4;
+        return createTable(createMemory(new SimulatedRowFiles(), fileBytes * 53 / 10), true);
+    }
+
+    /** Each step takes 100 ms and adds 1% of {@code rowCapacity}. */
+    private void streamNewRows(ShardTable standby, int firstStep, int endStep) {
+        long stepRowCount = rowCapacity / 100;
+        for (int step = firstStep; step < endStep; step++) {
+            reference.clockMillis += 100;
+            applyStep(trainKeys(TestShard.createKeys(1, step * stepRowCount, (step + 1) * stepRowCount)), standby);
+            simulator.runFor(Duration.ofMillis(100));
+        }
+    }
+
+    private static CompletableFuture<List<DormantDigest>> requestDigests(ShardTable table) {
+        return LoopFutures.collectValues(IntStream.range(0, 4)
+                .mapToObj(segment -> table.getDormantTier().getSegment(segment).computeDigest())
+                .toList());
     }
 
     private void awaitFiles() {

@@ -23,8 +23,7 @@ final class DormantFile {
                 pages.layout(),
                 memory.allocateFilter(encodedSummary.length).copyFrom(MemorySegment.ofArray(encodedSummary)));
         this.onDamage = onDamage;
-        this.digest = new DormantDigest(
-                summary.getField(FileLayout.ROW_DIGEST_OFFSET), summary.getField(FileLayout.OPTIMIZER_DIGEST_OFFSET));
+        this.digest = DormantDigest.readDigest(summary);
     }
 
     String getName() {

@@ -94,7 +94,7 @@ public final class DormantSegment {
         return base.estimateRowCount(minHash, maxHash) + recent.estimateRowCount(minHash, maxHash);
     }
 
-    /** Completes once the generations are written. */
+    /** Completes once the disk has tried to write the generations or their successors. */
     public CompletableFuture<DormantDigest> computeDigest() {
         return base.computeDigest()
                 .thenCombine(

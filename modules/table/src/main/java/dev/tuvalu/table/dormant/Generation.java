@@ -35,12 +35,16 @@ final class Generation {
     /** Fails if the table is closed first. For a generation that gets no file, it completes without one when its successor is written. */
     final CompletableFuture<Written> written = new CompletableFuture<>();
 
+    /** Completes with {@link #written} at the latest. Valid for a generation without a file only if {@link #isDigestRequested}. */
+    final CompletableFuture<DormantDigest> digest = written.thenApply(result ->
+            result.file() == null ? DormantDigest.EMPTY : result.file().getDigest());
+
     volatile Source source;
 
     /** A later generation has this one as a source. */
     volatile boolean isReplaced;
 
-    /** The generation gets a file even if it is replaced. Set only before that, by the table's writer thread. */
+    /** Set only before {@link #isReplaced}, by the table's writer thread. */
     volatile boolean isDigestRequested;
 
     Generation(long id, int rowCount, Source source) {

@@ -45,15 +45,11 @@ record Level(Generation generation, RemovalLog removals) {
         return rowCount + (file == null ? 0 : file.estimateRowCount(minHash, maxHash));
     }
 
-    /** Completes once the generation is written, because the digest is that of the bytes in its file. */
+    /** Completes once the generation is written, skipped or refused by the disk, so it does not wait for space. */
     CompletableFuture<DormantDigest> computeDigest() {
         generation.isDigestRequested = true;
-        return generation.written.thenApply(written -> {
-            DormantDigest stored = written.file() == null
-                    ? new DormantDigest(0, 0)
-                    : written.file().getDigest();
-            return new DormantDigest(stored.rowDigest() + removals.computeDigest(), stored.optimizerDigest());
-        });
+        return generation.digest.thenApply(
+                stored -> new DormantDigest(stored.rowDigest() + removals.computeDigest(), stored.optimizerDigest()));
     }
 
     /** Returns the key's row as of {@code version} if it waits for its file. Otherwise adds the files that may have it to {@code files}. */

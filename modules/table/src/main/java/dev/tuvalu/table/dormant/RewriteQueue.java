@@ -60,10 +60,18 @@ final class RewriteQueue {
     /** Returns the next generation that needs a file. Without one, the task must end. */
     synchronized Optional<Rewrite> findNextRewrite() {
         Optional<Rewrite> next = rewrites.stream()
-                .filter(rewrite -> !rewrite.generation().isReplaced || rewrite.generation().isDigestRequested)
+                .filter(rewrite -> !rewrite.generation().isReplaced)
                 .findFirst();
         hasTask = next.isPresent();
         return next;
+    }
+
+    /** Returns the generations whose digest is requested and not computed yet, in the order of their steps. */
+    synchronized List<Generation> listDigestRequests() {
+        return rewrites.stream()
+                .map(Rewrite::generation)
+                .filter(generation -> generation.isDigestRequested && !generation.digest.isDone())
+                .toList();
     }
 
     /** Removes the rewrites of {@code generations}, and returns them in the order of their steps. */

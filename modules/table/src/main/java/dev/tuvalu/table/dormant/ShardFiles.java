@@ -163,6 +163,7 @@ final class ShardFiles {
                         completeWrite(queue, rewrite);
                         submitWrite(queue);
                     } catch (IOException _) {
+                        completeBlockedDigests(queue);
                         disk.getThreads().timers().schedule(WRITE_RETRY_DELAY, () -> submitWrite(queue));
                     }
                 }));
@@ -176,6 +177,11 @@ final class ShardFiles {
                     .forEach(abandoned ->
                             abandoned.written.completeExceptionally(createFailure("the copy is damaged or discarded")));
             return;
+        }
+        for (Generation requested : queue.listDigestRequests()) {
+            if (requested.isReplaced && !requested.equals(generation)) {
+                completeDigest(requested);
+            }
         }
         DormantFile file = generation.rowCount == 0
                 ? null
@@ -194,6 +200,24 @@ final class ShardFiles {
         if (file != null) {
             catalog.finishRewrite(file.getName());
         }
+    }
+
+    /** At {@code table.max_disk}, other segments' rewrites can take the free space for as long as new rows arrive. */
+    private void completeBlockedDigests(RewriteQueue queue) {
+        try {
+            for (Generation requested : queue.listDigestRequests()) {
+                completeDigest(requested);
+            }
+        } catch (IOException error) {
+            // The file has reported the damage, so the next attempt fails the remaining digests.
+            LOGGER.debug("Cannot compute a digest of shard {}: {}", shard, error.getMessage());
+        }
+    }
+
+    /** Computes a pending generation's digest from its rows. Only the queue's task may call it, because that task retires their files. */
+    private void completeDigest(Generation generation) throws IOException {
+        StoredRows rows = new Level(generation, RemovalLog.EMPTY).readGeneration(shape);
+        generation.digest.complete(DormantDigest.computeDigest(shape, rows));
     }
 
     private List<Generation> releaseRewrites(RewriteQueue queue, Ancestry ancestry) {
