@@ -63,7 +63,8 @@ public record PlacementPlanner(ControllerSettings settings, int shardCount, int 
         observation.listNodes(Role.TRAINER).stream()
                 .filter(trainer -> !trainer.isSlow())
                 .forEach(trainer -> expectedNames.add(trainer.getName()));
-        ShardPlanner.Result shardResult = ShardPlanner.assignShards(shards, trainers, expectedNames);
+        ShardPlanner.Result shardResult = ShardPlanner.assignShards(
+                shards, trainers, expectedNames, previous.placement().getShardGrowthLimit());
         placement.setStandbyError(shardResult.standbyError());
         for (LiveNode node : observation.nodes()) {
             // A stall makes only a node with work slow.

@@ -53,7 +53,8 @@ public final class ShardPlanner {
                 TrainerMemory.estimateFromReports(List.copyOf(pool.usable().values()));
     }
 
-    static Result assignShards(List<ShardAssignment> previous, NodePool pool, Set<String> reserved) {
+    /** A {@code growthLimit} of 0 is none. */
+    static Result assignShards(List<ShardAssignment> previous, NodePool pool, Set<String> reserved, long growthLimit) {
         var planner = new ShardPlanner(pool);
         for (ShardAssignment assignment : previous) {
             planner.keepTrainers(assignment, planner.shards.size() == previous.size() - 1 ? 0 : 1, reserved);
@@ -73,6 +74,11 @@ public final class ShardPlanner {
         planner.shards.forEach(planner::finishMove);
         planner.shards.forEach(planner::replaceSlowOwner);
         planner.shards.forEach(planner::replaceOwnerWithStalledDisk);
+        if (growthLimit > 0
+                && pool.usable().values().stream()
+                        .anyMatch(trainer -> trainer.getReport().getShardRowCount() >= growthLimit)) {
+            planner.shards.forEach(planner::replaceOverloadedOwner);
+        }
         pool.stable().stream().sorted(planner.compareByCopies()).forEach(planner::startMove);
         // Each exchange interrupts a shard, and the remaining moves would undo some of them.
         if (planner.shards.stream().allMatch(holders -> holders.leaving.isEmpty())) {
@@ -234,6 +240,20 @@ public final class ShardPlanner {
                     .filter(trainer -> trainer.hasCurrentCopy(holders.shard)
                             && pool.stable().contains(trainer))
                     .filter(trainer -> hasWorkingDisk(trainer) && !trainer.isDegraded())
+                    .findFirst()
+                    .ifPresent(standby -> promoteStandby(holders, standby));
+        }
+    }
+
+    /** Training is paused until the owners are balanced, so this waits neither for other moves nor for the standby's other copies. */
+    private void replaceOverloadedOwner(ShardHolders holders) {
+        if (holders.weight > 0) {
+            int ownedCount = ownedCounts.count(holders.getOwner().getName());
+            holders.listStaying().stream()
+                    .filter(trainer -> trainer.hasCurrentCopy(holders.shard)
+                            && pool.stable().contains(trainer))
+                    .filter(trainer -> !trainer.getReport().getDiskFailing() && canOwnAnother(trainer))
+                    .filter(trainer -> ownedCounts.count(trainer.getName()) + 1 < ownedCount)
                     .findFirst()
                     .ifPresent(standby -> promoteStandby(holders, standby));
         }

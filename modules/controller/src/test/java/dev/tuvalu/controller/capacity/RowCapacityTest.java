@@ -265,6 +265,21 @@ class RowCapacityTest {
                 .isBetween(0.6, 5.0 / 8);
     }
 
+    @Test
+    void pauseEndsWhileTheReturnedTrainerStillLagsInOneShard() {
+        addNodes("trainer", 3, NODE_BYTES);
+        fixture.shardRowCount = computeCapacity() - 1;
+        fixture.nodes.keySet().removeIf(name -> name.matches("trainer-[12]"));
+        fixture.converge();
+        assertThat(fixture.getPlacement().getShardGrowthLimit()).isBetween(1L, fixture.shardRowCount);
+
+        addNodes("trainer", 2, NODE_BYTES);
+        fixture.addNode("trainer-1").laggingShards = List.of(0);
+        fixture.converge();
+
+        assertThat(fixture.getPlacement().getShardGrowthLimit()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 5})
     void keepsUpToTwoServingGroupsAndOneAfterTheLossOfAMachine(int servingCopies) {

@@ -32,7 +32,7 @@ public final class PlannerFixture {
         Health health = Health.HEALTHY;
         Duration uptime = Duration.ofMinutes(1);
         public List<Integer> loadedShards = new ArrayList<>();
-        List<Integer> laggingShards = List.of();
+        public List<Integer> laggingShards = List.of();
         public long maxTableBytes;
         public long maxDiskBytes;
         public boolean isDiskFailing;
