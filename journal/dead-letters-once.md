@@ -79,4 +79,17 @@ Dead letters of earlier releases have the run 0, and keep their floor, so no sta
 replaces its span, and passing it without a record attaches the old one again. A restore has no such spans, so the dead letters that it has undone stay undone.
 While the source is still below a dead letter, nobody knows whether its original will be read again. The consumer then fails and says so; it used to skip the record.
 
+## Runs of later writers
+
+A model tester found that [a backfill of a dead-letter topic](bugs/dead-letters-lost-in-the-next-topic.md) broke the order of the next one. The options were compared by reasoning; the last two were built.
+
+| Option | Verdict |
+|---|---|
+| The runs of all writers in the identity | Two groups that read `TOPIC.invalid`, or a rewind of it, would train every record twice. |
+| The same, with floors shared only between groups | The rewind would still train twice. |
+| A window per combination of runs, from its lowest offset to its floor; a record that any of them covers is a copy | Nothing is trained twice. But a second read of an inner range makes the first run's dead letters there foreign, and its window covered that gap: the unit test lost records. |
+| **The same, with a window per adjacent part of a run** | Chosen. The reader finds the part in the spans of each writer's source. A `--skip-to` in a dead-letter topic starts a run, because it also leaves a gap. |
+
+## Limits
+
 Two limits stay, because the state is bounded: equal corrections that are over 4,096 records apart, and copies that release 0.2.0 spread over several partitions.

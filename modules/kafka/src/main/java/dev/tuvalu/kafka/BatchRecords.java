@@ -42,7 +42,7 @@ record BatchRecords(
         int copyCount = 0;
         int foreignCount = 0;
         for (ConsumerRecord<byte[], byte[]> record : records) {
-            Optional<DeadLetterId> id = DeadLetterId.findId(record);
+            Optional<DeadLetterId> id = DeadLetterId.findId(record, filter::findRunStartOffset);
             if (id.isPresent() && filter.isForeign(record, id.get())) {
                 foreignCount++;
                 continue;

@@ -27,6 +27,10 @@ public final class ConsumerStates {
     static final int MAX_SPAN_COUNT = 64;
     static final int MAX_SPANS_BYTES = 2 * MAX_SPAN_COUNT * 48;
 
+    /** Marks a source that the cluster does not have, and is never stored. */
+    private static final ConsumerState ABSENT_SOURCE_STATE =
+            ConsumerState.newBuilder().addSpans(Span.getDefaultInstance()).build();
+
     private ConsumerStates() {}
 
     static ConsumerState parseState(ByteString bytes) {
@@ -57,6 +61,20 @@ public final class ConsumerStates {
     }
 
     /**
+     * Returns the source {@code name} for a batch that skips records. {@code stored} has no name if the cluster lacks that source. A
+     * consumer of dead letters starts a run, because the {@link DeadLetterIndex} of the next topic assumes that a run has no gap.
+     */
+    static Source prepareSkip(Source stored, String name) {
+        Source.Builder source = stored.toBuilder().setName(name);
+        if (stored.getName().isEmpty()) {
+            source.setState(ABSENT_SOURCE_STATE.toByteString());
+        } else if (parseState(stored.getState()).getOriginsCount() > 0) {
+            source.setIsStateUpdated(true);
+        }
+        return source.build();
+    }
+
+    /**
      * Returns {@code state} after a batch of {@code source} that ends at {@code endOffset}. After a rewind that batch starts a span with
      * a new ID, so a dead letter whose original is read again never matches a span again.
      */
@@ -64,6 +82,11 @@ public final class ConsumerStates {
             ConsumerState state, Source source, long endOffset, boolean hasRecords, ClusterIncarnation incarnation) {
         if (endOffset == source.getOffset()) {
             // The cluster saves every such batch, so those of several consumers would replace each other's spans.
+            return state;
+        }
+        if (!hasRecords && state.equals(ABSENT_SOURCE_STATE)) {
+            // A removed source may have read these offsets. Without a span, the cluster's ID selects their dead
+            // letters.
             return state;
         }
         if (!hasRecords && state.getRewoundSpansCount() > 0) {
@@ -100,6 +123,17 @@ public final class ConsumerStates {
                 .filter(span -> span.getStartOffset() <= offset)
                 .findFirst()
                 .filter(span -> span.getId() != 0);
+    }
+
+    /** Returns the start of the adjacent spans of one run that have {@code offset}, or 0. A second read of a range divides a run. */
+    static long findRunStartOffset(List<Span> spans, long offset) {
+        Span first = Span.getDefaultInstance();
+        for (Span span : spans) {
+            if (span.getStartOffset() <= offset && span.getRunId() != first.getRunId()) {
+                first = span;
+            }
+        }
+        return first.getStartOffset();
     }
 
     static String formatId(long id) {

@@ -49,8 +49,7 @@ final class DeadLetterFilter {
             return !isOwnGroup(group) || !isOwnGroup(id.origin().group());
         }
         Source source = getOffsets.get().getSource(sourceName);
-        ConsumerState state =
-                statesBySource.computeIfAbsent(sourceName, _ -> ConsumerStates.parseState(source.getState()));
+        ConsumerState state = getState(sourceName);
         if (source.getName().isEmpty() || offset < source.getOffset()) {
             return !isOwn(record, state.getSpansList(), offset);
         }
@@ -66,6 +65,17 @@ final class DeadLetterFilter {
                                     source.getOffset()));
         }
         return true;
+    }
+
+    long findRunStartOffset(String sourceName, long offset) {
+        return ConsumerStates.findRunStartOffset(getState(sourceName).getSpansList(), offset);
+    }
+
+    private ConsumerState getState(String sourceName) {
+        return statesBySource.computeIfAbsent(
+                sourceName,
+                _ -> ConsumerStates.parseState(
+                        getOffsets.get().getSource(sourceName).getState()));
     }
 
     private boolean isOwn(ConsumerRecord<byte[], byte[]> record, List<Span> spans, long offset) {

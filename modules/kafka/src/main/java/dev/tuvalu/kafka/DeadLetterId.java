@@ -42,18 +42,29 @@ record DeadLetterId(Origin origin, long offset, long version) {
     /**
      * One sequence of dead letters. Each group passes a partition at its own time.
      *
-     * @param group empty for an unordered origin
+     * @param group empty for an unordered origin and for corrections
      * @param depth counts the {@link DeadLetterWriter}s between that partition and the consumed one; 0 if another producer follows them
      * @param runId the run of that partition's source, within which first copies are in order; 0 if it has none or is unordered
+     * @param laterRunsHash identifies the runs of the consumers that have copied the records from dead-letter topics; 0 if none has
+     *     a run. It divides the sequence into ascending ones without gaps, and copies of one record can differ in it.
      */
-    record Origin(String topic, int partition, String group, int depth, long runId) {
+    record Origin(String topic, int partition, String group, int depth, long runId, long laterRunsHash) {
         boolean isOrdered() {
             return depth > 0;
         }
+
+        Origin clearLaterRuns() {
+            return new Origin(topic, partition, group, depth, runId, 0);
+        }
+    }
+
+    interface RunLookup {
+        /** See {@link ConsumerStates#findRunStartOffset}. */
+        long findRunStartOffset(String sourceName, long offset);
     }
 
     /** Returns nothing unless {@code record} has the headers of a dead letter. Each writer appends its own. */
-    static Optional<DeadLetterId> findId(ConsumerRecord<byte[], byte[]> record) {
+    static Optional<DeadLetterId> findId(ConsumerRecord<byte[], byte[]> record, RunLookup lookup) {
         if (record.headers().lastHeader(OFFSET_HEADER) == null) {
             return Optional.empty();
         }
@@ -69,6 +80,12 @@ record DeadLetterId(Origin origin, long offset, long version) {
         while (index + 1 < writerCount && topics.get(index).equals(topics.get(index + 1) + DEFAULT_TOPIC_SUFFIX)) {
             index++;
         }
+        // A correction is another record than the one that the earlier writers have copied.
+        int valueWriterCount = countWritersOfValue(record);
+        boolean isCopyOfCorrection = valueWriterCount > 0 && valueWriterCount <= index;
+        if (isCopyOfCorrection) {
+            index = valueWriterCount - 1;
+        }
         Integer partition = Ints.tryParse(partitions.get(index));
         Long offset = Longs.tryParse(offsets.get(index));
         if (partition == null || offset == null || offset < 0) {
@@ -79,21 +96,23 @@ record DeadLetterId(Origin origin, long offset, long version) {
                         .equals(Iterables.getFirst(
                                 listHeadersFromLast(record, DESTINATION_HEADER),
                                 topics.getFirst() + DEFAULT_TOPIC_SUFFIX))
-                && hasWrittenValue(record);
+                && valueWriterCount > 0;
         long timestamp = findOriginalTimestamp(record).orElse(0L);
-        List<String> groups = listHeadersFromLast(record, GROUP_HEADER);
-        String group = isOrdered && index < groups.size() ? groups.get(index) : "";
-        List<String> runs = listHeadersFromLast(record, RUN_HEADER);
-        Long runId = isOrdered && index < runs.size() ? Longs.tryParse(runs.get(index)) : null;
-        return Optional.of(new DeadLetterId(
-                new Origin(
-                        topics.get(index),
-                        partition,
-                        group,
-                        isOrdered ? index + 1 : 0,
-                        Objects.requireNonNullElse(runId, 0L)),
-                offset,
-                isOrdered ? timestamp : RejectedRecords.computeChecksum(timestamp, record.value())));
+        String topic = topics.get(index);
+        if (!isOrdered) {
+            return Optional.of(new DeadLetterId(
+                    new Origin(topic, partition, "", 0, 0, 0),
+                    offset,
+                    RejectedRecords.computeChecksum(timestamp, record.value())));
+        }
+        String group = Iterables.get(listHeadersFromLast(record, GROUP_HEADER), index, "");
+        long runId = parseRunId(Iterables.get(listHeadersFromLast(record, RUN_HEADER), index, ""));
+        int depth = index + 1;
+        // The earliest writer of a correction has read a dead-letter topic, so it counts as a later writer.
+        Origin origin = isCopyOfCorrection
+                ? new Origin(topic, partition, "", depth, 0, computeRunsHash(record, depth, lookup))
+                : new Origin(topic, partition, group, depth, runId, computeRunsHash(record, index, lookup));
+        return Optional.of(new DeadLetterId(origin, offset, timestamp));
     }
 
     /** Returns nothing unless {@code record} has the timestamp header of a dead letter. */
@@ -113,10 +132,33 @@ record DeadLetterId(Origin origin, long offset, long version) {
         return Integer.toHexString(RejectedRecords.computeChecksum(0, value));
     }
 
-    /** An older release has written no checksum. */
-    private static boolean hasWrittenValue(ConsumerRecord<byte[], byte[]> record) {
-        String checksum = readLastHeader(record, CHECKSUM_HEADER);
-        return checksum.isEmpty() || checksum.equals(formatChecksum(record.value()));
+    /** Counts the writers since the value's last change; MAX_VALUE if it has none. An older release has written no checksum. */
+    private static int countWritersOfValue(ConsumerRecord<byte[], byte[]> record) {
+        String expected = formatChecksum(record.value());
+        int index = Iterables.indexOf(
+                listHeadersFromLast(record, CHECKSUM_HEADER),
+                checksum -> !checksum.isEmpty() && !checksum.equals(expected));
+        return index < 0 ? Integer.MAX_VALUE : index;
+    }
+
+    /** Clusters store the result. It is 0 if every run is 0, as it is at cluster version 1. */
+    private static long computeRunsHash(ConsumerRecord<byte[], byte[]> record, int writerCount, RunLookup lookup) {
+        List<String> runs = listHeadersFromLast(record, RUN_HEADER);
+        List<String> sources = listHeadersFromLast(record, SOURCE_HEADER);
+        List<String> offsets = listHeadersFromLast(record, OFFSET_HEADER);
+        long hash = 0;
+        for (int index = 0; index < Ints.min(writerCount, runs.size(), sources.size()); index++) {
+            long runId = parseRunId(runs.get(index));
+            Long offset = Longs.tryParse(offsets.get(index));
+            if (runId != 0 && offset != null) {
+                hash = 31 * hash + runId + lookup.findRunStartOffset(sources.get(index), offset);
+            }
+        }
+        return hash;
+    }
+
+    private static long parseRunId(String header) {
+        return Objects.requireNonNullElse(Longs.tryParse(header), 0L);
     }
 
     private static List<String> listHeadersFromLast(ConsumerRecord<byte[], byte[]> record, String name) {

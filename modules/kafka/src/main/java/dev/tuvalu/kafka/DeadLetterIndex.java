@@ -1,5 +1,7 @@
 package dev.tuvalu.kafka;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.CodedOutputStream;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.kafka.DeadLetterId.Origin;
@@ -16,7 +18,8 @@ import java.util.Set;
 /**
  * The dead letters that one partition has had, in bounded space. Per origin it lists the latest ones, and represents the earlier
  * ones by their highest offset and version. That is exact, because the {@link DeadLetterWriter} reorders first copies by less than
- * the length of that list. Of an unordered origin it knows only the listed ones. Not thread-safe.
+ * the length of that list. Of an unordered origin it knows only the listed ones. Origins that differ only in their later runs have
+ * copies of the same records, so each of them covers only the offsets from its lowest one on. Not thread-safe.
  */
 final class DeadLetterIndex {
     /** Shared by the origins. Up to this distance, the order of the records does not matter. */
@@ -30,12 +33,24 @@ final class DeadLetterIndex {
     private static final class Window {
         private final Set<Position> latest = new LinkedHashSet<>();
         private Position floor = new Position(-1, -1);
+        private long lowestOffset;
+
+        Window(long lowestOffset) {
+            this.lowestOffset = lowestOffset;
+        }
 
         /** A later version at an offset below the floor is that of a log which was truncated or created again. */
-        boolean addPosition(Position position, boolean isOrdered) {
-            boolean isBelowFloor =
-                    isOrdered && position.offset() <= floor.offset() && position.version() <= floor.version();
-            return !isBelowFloor && !latest.contains(new Position(position.offset(), 0)) && latest.add(position);
+        boolean containsPosition(Position position, boolean isOrdered) {
+            boolean isBelowFloor = isOrdered
+                    && position.offset() >= lowestOffset
+                    && position.offset() <= floor.offset()
+                    && position.version() <= floor.version();
+            return isBelowFloor || latest.contains(new Position(position.offset(), 0)) || latest.contains(position);
+        }
+
+        void addPosition(Position position) {
+            lowestOffset = Math.min(lowestOffset, position.offset());
+            latest.add(position);
         }
 
         /** Moves positions below the floor by ascending offset, which is their order apart from {@code maxDisorder} neighbors. */
@@ -53,9 +68,12 @@ final class DeadLetterIndex {
 
     private final SequencedMap<Origin, Window> windows = new LinkedHashMap<>();
 
+    /** The keys of {@link #windows}, by their value without the later runs. */
+    private final SetMultimap<Origin, Origin> originsByBase = LinkedHashMultimap.create();
+
     DeadLetterIndex(ConsumerState state) {
         for (ConsumerState.Origin origin : state.getOriginsList()) {
-            var window = new Window();
+            var window = new Window(origin.getLowestOffset());
             window.floor = new Position(origin.getFloorOffset(), origin.getFloorVersion());
             var position = new Position(0, 0);
             for (int index = 0; index < origin.getOffsetDeltasCount(); index++) {
@@ -64,23 +82,34 @@ final class DeadLetterIndex {
                         position.version() + origin.getVersionDeltas(index));
                 window.latest.add(position);
             }
-            windows.put(
+            putWindow(
                     new Origin(
                             origin.getTopic(),
                             origin.getPartition(),
                             origin.getGroup(),
                             origin.getDepth(),
-                            origin.getRunId()),
+                            origin.getRunId(),
+                            origin.getLaterRunsHash()),
                     window);
         }
     }
 
     /** Returns false for a further copy. */
     boolean addId(DeadLetterId id) {
-        Window window = Objects.requireNonNullElseGet(windows.get(id.origin()), Window::new);
-        windows.putLast(id.origin(), window);
-        return window.addPosition(
-                new Position(id.offset(), id.version()), id.origin().isOrdered());
+        var position = new Position(id.offset(), id.version());
+        for (Origin origin : originsByBase.get(id.origin().clearLaterRuns())) {
+            Window window = Objects.requireNonNull(windows.get(origin));
+            if (window.containsPosition(position, origin.isOrdered())) {
+                windows.putLast(origin, window);
+                return false;
+            }
+        }
+        // Format version 1 has no lowest offset, and its origins have no later runs.
+        Window window = Objects.requireNonNullElseGet(
+                windows.get(id.origin()), () -> new Window(id.origin().laterRunsHash() == 0 ? 0 : id.offset()));
+        window.addPosition(position);
+        putWindow(id.origin(), window);
+        return true;
     }
 
     /** Omits the least recently read origins beyond the size limit of a source's state. */
@@ -103,6 +132,11 @@ final class DeadLetterIndex {
         return List.copyOf(origins);
     }
 
+    private void putWindow(Origin origin, Window window) {
+        windows.putLast(origin, window);
+        originsByBase.put(origin.clearLaterRuns(), origin);
+    }
+
     private static ConsumerState.Origin encodeOrigin(Origin origin, Window window) {
         var encoded = ConsumerState.Origin.newBuilder()
                 .setTopic(origin.topic())
@@ -110,6 +144,8 @@ final class DeadLetterIndex {
                 .setGroup(origin.group())
                 .setDepth(origin.depth())
                 .setRunId(origin.runId())
+                .setLaterRunsHash(origin.laterRunsHash())
+                .setLowestOffset(window.lowestOffset)
                 .setFloorOffset(window.floor.offset())
                 .setFloorVersion(window.floor.version());
         var previous = new Position(0, 0);

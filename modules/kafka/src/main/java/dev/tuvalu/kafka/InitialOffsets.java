@@ -127,7 +127,7 @@ record InitialOffsets(
     /** Returns false if the cluster's offset is no longer that of {@code stored}. */
     private boolean tryMoveOffset(TopicPartition partition, Source stored, OffsetAndMetadata position) {
         var pipeline = new PartitionPipeline(
-                stored.toBuilder().setName(topic.formatSourceName(partition)).build(), position.offset(), executor);
+                ConsumerStates.prepareSkip(stored, topic.formatSourceName(partition)), position.offset(), executor);
         pipeline.addRecords(List.of(), position);
         pipeline.submitEmptyBatch();
         pipeline.awaitBatches(0);

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeadLetterIndexTest {
-    private static final Origin ORIGIN = new Origin("events", 0, "", 1, 0);
+    private static final Origin ORIGIN = new Origin("events", 0, "", 1, 0, 0);
 
     private ByteString state = ByteString.EMPTY;
 
@@ -36,7 +36,7 @@ class DeadLetterIndexTest {
             var firstCopies = new ArrayList<DeadLetterId>();
             for (int index = 0; index < originCount * DeadLetterWriter.MAX_WRITES_IN_FLIGHT; index++) {
                 firstCopies.add(new DeadLetterId(
-                        new Origin("events", index % originCount, "", 1, 0),
+                        new Origin("events", index % originCount, "", 1, 0, 0),
                         written.size() + (long) index,
                         random.nextLong(1, 1_000_000)));
             }
@@ -100,7 +100,7 @@ class DeadLetterIndexTest {
     void deadLettersOfTwoCopiesHaveTheIdOfTheOriginal() {
         assertThat(List.of(7, 8))
                 .map(offset -> parseId("events.invalid.invalid", "", "events:5", "events.invalid:" + offset))
-                .containsOnly(new DeadLetterId(new Origin("events", 0, "", 2, 0), 5, 0));
+                .containsOnly(new DeadLetterId(new Origin("events", 0, "", 2, 0, 0), 5, 0));
     }
 
     @Test
@@ -111,7 +111,7 @@ class DeadLetterIndexTest {
     @Test
     void omitsTheLeastRecentOriginsBeyondTheSizeLimit() {
         List<DeadLetterId> ids = IntStream.range(0, 5000)
-                .mapToObj(partition -> new DeadLetterId(new Origin("t".repeat(249), partition, "", 1, 0), 0, 1))
+                .mapToObj(partition -> new DeadLetterId(new Origin("t".repeat(249), partition, "", 1, 0, 0), 0, 1))
                 .toList();
 
         countFirstCopies(ids);
@@ -130,7 +130,7 @@ class DeadLetterIndexTest {
                     .add("tuvalu.partition", "0".getBytes(UTF_8))
                     .add("tuvalu.offset", parts.getLast().getBytes(UTF_8));
         }
-        return DeadLetterId.findId(record).orElseThrow();
+        return DeadLetterId.findId(record, (_, _) -> 0).orElseThrow();
     }
 
     private static List<DeadLetterId> createIds(int count, long timestamp) {

@@ -29,6 +29,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several clusters consume the topic "events", with the default dead-letter topic. Each record's user is its offset. */
 class SharedDeadLetterTopicTest {
@@ -36,6 +37,7 @@ class SharedDeadLetterTopicTest {
             Schema.fromConfig(ConfigFactory.load()).buildTopology().build();
 
     private static final String SOURCE_NAME = "kafka/events/0/feed";
+    private static final int LONG_RUN_RECORD_COUNT = DeadLetterIndex.LISTED_ID_COUNT + 1500;
 
     private final Map<String, List<ConsumerRecord<byte[], byte[]>>> topics = new HashMap<>();
     private final Cluster first = new Cluster("first", "1");
@@ -246,15 +248,117 @@ class SharedDeadLetterTopicTest {
         produceEvents("lkie", 1);
         first.consumeTopic("events", "feed");
         ConsumerRecord<byte[], byte[]> deadLetter = getRecords("events.invalid").getFirst();
-        byte[] corrected =
-                new String(deadLetter.value(), UTF_8).replace("lkie", "like").getBytes(UTF_8);
-        for (int copy = 0; copy < 2; copy++) {
-            deadLetter
-                    .headers()
-                    .forEach(appendRecord("events.invalid", corrected).headers()::add);
-        }
+        appendCorrection(deadLetter);
+        appendCorrection(deadLetter);
 
         first.consumeTopic("events.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"retry", "other"})
+    void trainsACorrectionThatWasStillInvalidOnceFromTheNextTopic(String secondGroup) {
+        produceEvents("lkie", 50);
+        first.consumeTopic("events", "feed");
+        for (ConsumerRecord<byte[], byte[]> deadLetter : List.copyOf(getRecords("events.invalid"))) {
+            appendCorrection(deadLetter);
+            appendCorrection(deadLetter);
+        }
+        first.consumeTopic("events.invalid", "retry", "like");
+        first.consumeTopic("events.invalid", secondGroup, "like");
+
+        first.consumeTopic("events.invalid.invalid", "retry", "like");
+        first.consumeTopic("events.invalid.invalid.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void trainsTheDeadLettersOfARemovedSourceThatContinuesWithASkip(int clusterVersion) {
+        first.incarnation = new ClusterIncarnation("first", "1", clusterVersion);
+        produceEvents("like", 10);
+        new Cluster("second", "1").consumeTopic("events", "feed", "like");
+        first.consumeTopic("events", "feed", "like");
+        first.sources.clear();
+
+        first.skipToOffset(10);
+        produceEvents("like", 10);
+        first.consumeTopic("events", "feed", "like");
+        first.consumeTopic("events.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+        assertThat(first.metrics.getCounts().foreignCount()).isEqualTo(10);
+    }
+
+    /** A restore returns a source that its snapshot lacks to offset 0, without a state. */
+    @Test
+    void deadLettersThatARestoreHasUndoneStayUntrainedAfterASkipFromOffsetZero() {
+        produceEvents("like", 10);
+        first.consumeTopic("events", "feed", "like");
+        first.sources.put(SOURCE_NAME, Source.newBuilder().setName(SOURCE_NAME).build());
+
+        first.skipToOffset(10);
+        first.consumeTopic("events.invalid", "retry");
+
+        assertThat(first.trainedUsers).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, retry", "0, other", "100, retry", "100, other"})
+    void backfillOfADeadLetterTopicKeepsEveryDeadLetterInTheNextOnes(int skipStartOffset, String backfillGroup) {
+        produceEvents("like", LONG_RUN_RECORD_COUNT);
+        first.consumeTopic("events", "feed", "like");
+        first.consumeUntilOffset("events.invalid", "retry", skipStartOffset, "like");
+        first.skipToOffset("events.invalid", "retry", 500);
+        first.consumeTopic("events.invalid", "retry", "like");
+
+        first.skipToOffset("events.invalid", backfillGroup, LONG_RUN_RECORD_COUNT);
+        first.setOffset("events.invalid", backfillGroup, skipStartOffset);
+        first.consumeUntilOffset("events.invalid", backfillGroup, 500, "like");
+        first.setOffset("events.invalid", backfillGroup, LONG_RUN_RECORD_COUNT);
+        first.consumeTopic("events.invalid.invalid", "retry", "like");
+        first.consumeTopic("events.invalid.invalid.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    /** The second reader is another group, or the same one after a rewind. The first may precede the finalization. */
+    @ParameterizedTest
+    @CsvSource({"1, retry", "1, other", "2, retry", "2, other"})
+    void trainsEachRecordOnceAfterTwoReadsOfADeadLetterTopic(int clusterVersion, String secondGroup) {
+        first.incarnation = new ClusterIncarnation("first", "1", clusterVersion);
+        produceEvents("like", LONG_RUN_RECORD_COUNT);
+        first.consumeTopic("events", "feed", "like");
+        first.consumeTopic("events.invalid", "retry", "like");
+        first.consumeTopic("events.invalid.invalid", "retry");
+        if (clusterVersion == 1) {
+            assertStatesHaveTheFirstFormat();
+        }
+
+        first.incarnation = new ClusterIncarnation("first", "1", 2);
+        if (secondGroup.equals("retry")) {
+            first.setOffset("events.invalid", secondGroup, 0);
+        }
+        first.consumeTopic("events.invalid", secondGroup, "like");
+        first.consumeTopic("events.invalid.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheDeadLettersOfAnInnerRangeOfADeadLetterTopicThatWasReadAgain(boolean isInvalidInNextTopic) {
+        produceEvents("like", LONG_RUN_RECORD_COUNT);
+        first.consumeTopic("events", "feed", "like");
+        first.consumeTopic("events.invalid", "retry", "like");
+
+        first.setOffset("events.invalid", "retry", 100);
+        first.consumeUntilOffset("events.invalid", "retry", 300, "like");
+        first.setOffset("events.invalid", "retry", LONG_RUN_RECORD_COUNT);
+        first.consumeTopic("events.invalid.invalid", "retry", isInvalidInNextTopic ? "like" : "share");
+        first.consumeTopic("events.invalid.invalid.invalid", "retry");
 
         assertEachRecordIsTrainedOnce(first);
     }
@@ -267,10 +371,7 @@ class SharedDeadLetterTopicTest {
         first.consumeUntilOffset("events.invalid", "retry", 10);
         first.setOffset(20);
 
-        assertThat(first.sources.values())
-                .map(source -> ConsumerStates.parseState(source.getState()))
-                .allMatch(state -> state.getFormatVersion() == 1)
-                .noneMatch(state -> state.toString().matches("(?s).*(run_id|rewound_spans).*"));
+        assertStatesHaveTheFirstFormat();
         first.incarnation = new ClusterIncarnation("first", "1", 2);
         for (ConsumerRecord<byte[], byte[]> deadLetter : List.copyOf(getRecords("events.invalid"))) {
             deadLetter
@@ -282,6 +383,14 @@ class SharedDeadLetterTopicTest {
         first.consumeTopic("events.invalid", "retry");
 
         assertEachRecordIsTrainedOnce(first);
+    }
+
+    private void assertStatesHaveTheFirstFormat() {
+        assertThat(first.sources.values())
+                .map(source -> ConsumerStates.parseState(source.getState()))
+                .allMatch(state -> state.getFormatVersion() == 1)
+                .noneMatch(state ->
+                        state.toString().matches("(?s).*(run_id|rewound_spans|later_runs_hash|lowest_offset).*"));
     }
 
     private void assertEachRecordIsTrainedOnce(Cluster cluster) {
@@ -297,6 +406,16 @@ class SharedDeadLetterTopicTest {
                         "{\"user\": %d, \"clip\": 2, \"author\": 3, \"category\": 4, \"action\": \"%s\"}"
                                 .formatted(getRecords("events").size(), action)
                                 .getBytes(UTF_8)));
+    }
+
+    private void appendCorrection(ConsumerRecord<byte[], byte[]> deadLetter) {
+        byte[] corrected =
+                new String(deadLetter.value(), UTF_8).replace("lkie", "like").getBytes(UTF_8);
+        deadLetter.headers().forEach(appendRecord(deadLetter.topic(), corrected).headers()::add);
+    }
+
+    private static String formatSourceName(String topic, String group) {
+        return "kafka/%s/0/%s".formatted(topic, group);
     }
 
     private ConsumerRecord<byte[], byte[]> appendRecord(String topic, byte[] value) {
@@ -325,7 +444,7 @@ class SharedDeadLetterTopicTest {
         }
 
         void consumeUntilOffset(String topic, String group, int endOffset, String... unknownActions) {
-            String name = "kafka/%s/0/%s".formatted(topic, group);
+            String name = formatSourceName(topic, group);
             Source source = sources.computeIfAbsent(
                     name, _ -> Source.newBuilder().setName(name).build());
             List<ConsumerRecord<byte[], byte[]>> records = getRecords(topic);
@@ -334,19 +453,28 @@ class SharedDeadLetterTopicTest {
             }
         }
 
-        /** As "consume --skip-to" does for the topic "events". */
         void skipToOffset(long offset) {
-            Source source = sources.computeIfAbsent(
-                    SOURCE_NAME, name -> Source.newBuilder().setName(name).build());
-            var _ = saveRecords("events", "feed", source, offset, List.of());
+            skipToOffset("events", "feed", offset);
         }
 
-        /** As "tuvalu sources --set" does for that topic. */
+        /** As "consume --skip-to" does. */
+        void skipToOffset(String topic, String group, long offset) {
+            String name = formatSourceName(topic, group);
+            Source source = ConsumerStates.prepareSkip(sources.getOrDefault(name, Source.getDefaultInstance()), name);
+            sources.putIfAbsent(name, Source.newBuilder().setName(name).build());
+            var _ = saveRecords(topic, group, source, offset, List.of());
+        }
+
         void setOffset(long offset) {
-            Source source = sources.get(SOURCE_NAME);
+            setOffset("events", "feed", offset);
+        }
+
+        /** As "tuvalu sources --set" does. */
+        void setOffset(String topic, String group, long offset) {
+            Source source = sources.get(formatSourceName(topic, group));
             var state = ConsumerStates.moveOffset(source, offset, incarnation.clusterVersion());
             sources.put(
-                    SOURCE_NAME,
+                    source.getName(),
                     source.toBuilder()
                             .setOffset(offset)
                             .setState(state)
