@@ -105,8 +105,10 @@ record DeadLetterId(Origin origin, long offset, long version) {
                     offset,
                     RejectedRecords.computeChecksum(timestamp, record.value())));
         }
-        String group = Iterables.get(listHeadersFromLast(record, GROUP_HEADER), index, "");
-        long runId = parseRunId(Iterables.get(listHeadersFromLast(record, RUN_HEADER), index, ""));
+        List<String> groups = listHeadersFromLast(record, GROUP_HEADER);
+        String group = index < groups.size() ? groups.get(index) : "";
+        List<String> runs = listHeadersFromLast(record, RUN_HEADER);
+        long runId = index < runs.size() ? parseRunId(runs.get(index)) : 0;
         int depth = index + 1;
         // The earliest writer of a correction has read a dead-letter topic, so it counts as a later writer.
         Origin origin = isCopyOfCorrection
