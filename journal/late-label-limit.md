@@ -37,6 +37,9 @@ These are single runs of the real model in one process, with the manual's eight 
 The limit has a cost when late labels begin after 60,000 events of zeros: likes then had 0.81 of their rate and an AUC of 0.79, against 1.29 and 0.81 without it.
 Other clips have 0.5 to 0.95 of their like rate in the viral cases, which begin in that way.
 
+A model tester found a second cost. A clip's like rate rose from 2% to 20% after 40,000 impressions. With late likes it was predicted at 0.083 after 10,000 more, against 0.196 without the limit,
+which compares a prediction with the row's lifetime rate. The limit stays, because predictions of 1 are worse. A rate that decays with the row's impressions is untried.
+
 ## What failed
 
 | Attempt | Result |

@@ -19,7 +19,10 @@ public final class LabelWeights {
     private static final double MEMORY_EVENTS = 1000;
 
     /** A higher weight would let one event move its label's mean weight, and with it the odds of all predictions, by over 3%. */
-    private static final double MAX_WEIGHT_RATIO = 32;
+    private static final double MAX_RATIO_IN_MEANS = 32;
+
+    /** A cap in the gradients biases the predictions, so it spares the weights of ordinary sampling. The means only scale the gradients. */
+    static final double MAX_RATIO_IN_GRADIENTS = 1024;
 
     /** The mean weight of fewer events caps no weight. */
     private static final double MIN_CAPPING_EVENTS = 8;
@@ -52,11 +55,12 @@ public final class LabelWeights {
         return getEncodedBytes(objectiveCount, BinaryFormat.FORMAT_VERSION);
     }
 
-    /** Like {@link EventLabels#readLabels}, with each weight capped at {@link #MAX_WEIGHT_RATIO} times this object's mean weight of its label. */
-    void readCappedLabels(EventLabels labels, int objective, int first, int count, float[] values, float[] weights) {
+    /** Like {@link EventLabels#readLabels}, with each weight capped at {@code maxRatio} times this object's mean weight of its label. */
+    void readCappedLabels(
+            EventLabels labels, int objective, int first, int count, float[] values, float[] weights, double maxRatio) {
         labels.readLabels(objective, first, count, values, weights);
-        float negativeCap = computeWeightCap(objective, 0);
-        float positiveCap = computeWeightCap(objective, 1);
+        float negativeCap = computeWeightCap(objective, 0, maxRatio);
+        float positiveCap = computeWeightCap(objective, 1, maxRatio);
         float lowerCap = Math.min(negativeCap, positiveCap);
         for (int event = 0; event < count; event++) {
             if (weights[event] > lowerCap) {
@@ -66,10 +70,10 @@ public final class LabelWeights {
         }
     }
 
-    private float computeWeightCap(int objective, int label) {
+    private float computeWeightCap(int objective, int label, double maxRatio) {
         return getEventCount(objective, label) < MIN_CAPPING_EVENTS
                 ? Float.MAX_VALUE
-                : (float) (MAX_WEIGHT_RATIO * getMeanWeight(objective, label));
+                : (float) (maxRatio * getMeanWeight(objective, label));
     }
 
     /** Adds {@code labels}, whose weights the means of {@code past} cap. */
@@ -80,7 +84,7 @@ public final class LabelWeights {
             int count = Math.min(BLOCK_SIZE, labels.getSize() - first);
             long lateMask = labels.getLateMask(first, count);
             for (int objective = 0; objective < weightSums.length / 2; objective++) {
-                past.readCappedLabels(labels, objective, first, count, values, weights);
+                past.readCappedLabels(labels, objective, first, count, values, weights, MAX_RATIO_IN_MEANS);
                 for (long mask = lateMask; mask != 0; mask &= mask - 1) {
                     int event = Long.numberOfTrailingZeros(mask);
                     addLabels(objective, values, weights, event, event + 1, /* isLate= */ true);

@@ -107,7 +107,8 @@ final class LossDerivatives {
     /** Reads the {@code count} events from index {@code first} of {@code probabilities} and {@code labels}. */
     void computeDerivatives(
             LabelWeights past, int objective, float[] probabilities, EventLabels labels, int first, int count) {
-        past.readCappedLabels(labels, objective, first, count, labelValues, eventWeights);
+        past.readCappedLabels(
+                labels, objective, first, count, labelValues, eventWeights, LabelWeights.MAX_RATIO_IN_GRADIENTS);
         for (int event = 0; event < count; event++) {
             float probability = removeLabelWeights(probabilities[first + event]);
             var positiveWeight = (float) (eventWeights[event] * labelValues[event] * weightFactors[1]);

@@ -120,11 +120,55 @@ class LateLabelLimitTest {
     }
 
     @Test
+    @ExpectedToFail(value = "The event's gradient counts as 1,024 events", withExceptions = AssertionError.class)
     void oneWeightOfAMillionLeavesOtherPredictionsCalibrated() {
+        assertCalibratedAfterWeightOfAMillion(2_000);
+    }
+
+    @Test
+    void predictionsAreCalibrated20000EventsAfterOneWeightOfAMillion() {
+        assertCalibratedAfterWeightOfAMillion(20_000);
+    }
+
+    @Test
+    void aClipWhoseNegativesAreSampledAtOneIn200HasItsRate() {
+        viralRate = 0.005;
+        trainEvents(drawSwipes(20_000), 500);
+        List<Event> viralSwipes =
+                Stream.generate(this::drawViralSwipe).limit(100_000).toList();
+        List<Event> samples = viralSwipes.stream()
+                .filter(swipe -> swipe.isPositive(LIKE) || random.nextInt(200) == 0)
+                .map(swipe ->
+                        new Event(swipe.user, swipe.clip, swipe.positiveMask, 0, swipe.isPositive(LIKE) ? 1 : 200))
+                .toList();
+
+        trainEvents(mixEvents(samples, drawSwipes(200_000)), 500);
+
+        assertThat(measureCalibration(viralSwipes, LIKE)).isBetween(0.5, 2.0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A row's late labels are limited by its lifetime rate",
+            withExceptions = AssertionError.class)
+    void aClipWithLateLikesFollowsARiseOfItsRate() {
+        for (int step = 0; step < 500; step++) {
+            viralRate = step < 400 ? 0.02 : 0.2;
+            List<Event> swipes =
+                    mixEvents(Stream.generate(this::drawViralSwipe).limit(100).toList(), drawSwipes(300));
+            trainEvents(mixEvents(removeLabels(swipes, LIKE), listLateEvents(swipes, LIKE)), 1000);
+        }
+
+        assertThat(measureCalibration(
+                        Stream.generate(this::drawViralSwipe).limit(10_000).toList(), LIKE))
+                .isBetween(1 / 1.5, 1.5);
+    }
+
+    private void assertCalibratedAfterWeightOfAMillion(int laterSwipeCount) {
         trainEvents(drawSwipes(30_000), 500);
 
         trainEvents(mixEvents(List.of(new Event(7_000_000, 7_000_000, 1 << LIKE, 0, 1e6f)), drawSwipes(499)), 500);
-        trainEvents(drawSwipes(2_000), 500);
+        trainEvents(drawSwipes(laterSwipeCount), 500);
 
         List<Event> probes = drawSwipes(20_000);
         assertThat(measureCalibration(probes, FINISH)).isBetween(0.8, 1.25);

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SkipHistoryTest {
     private static final long USER = 1;
@@ -66,6 +67,20 @@ class SkipHistoryTest {
         assertThat(computeHistory(rule, List.of(swipes.get(0), swipes.get(3), swipes.get(1), swipes.get(2))))
                 .isEqualTo(computeHistory(
                         rule, swipes.stream().map(swipe -> swipe.withTime(0)).toList()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A history with an exact time gives every swipe of cluster version 1 the time 0",
+            withExceptions = AssertionError.class)
+    void ordersSwipesOfClusterVersion1ThatArriveAfterAnExactOne() {
+        var rule = new SkipRule(12, 4);
+        var first = new Swipe(1L << 43, SwipeKind.SKIP, List.of(1L));
+        var second = new Swipe((1L << 43) + 9, SwipeKind.SKIP, List.of(2L));
+        var exact = new Swipe(SwipeTime.encodeExactTime(0), SwipeKind.SKIP, List.of(3L));
+
+        assertThat(computeHistory(rule, List.of(exact, second, first)))
+                .isEqualTo(computeHistory(rule, List.of(exact, first, second)));
     }
 
     /** Commits one step per swipe on an owner and its standby. */
