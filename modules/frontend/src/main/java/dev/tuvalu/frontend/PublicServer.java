@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.tuvalu.api.ByteBudget;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.service.IngestService;
+import dev.tuvalu.core.service.ScoringService;
 import dev.tuvalu.frontend.admission.AccessControl;
 import dev.tuvalu.frontend.admission.Admission;
 import dev.tuvalu.frontend.admission.BulkExecutor;
@@ -65,7 +66,9 @@ public final class PublicServer implements AutoCloseable {
                 settings.security(),
                 !address.isUnresolved() && address.getAddress().isLoopbackAddress());
         bulkExecutor = new BulkExecutor(Math.ceilDiv(settings.ioThreadCount(), 2));
-        var admission = new Admission(settings, access, bulkExecutor);
+        ScoringService scoring = services.scoring();
+        var admission =
+                new Admission(settings, access, bulkExecutor, scoring == null ? _ -> {} : scoring::recordQueueWait);
         var dataBudget = new ByteBudget("frontend.max_in_flight_size", settings.maxInFlightBytes());
         Gauge.builder("tuvalu.api.in.flight", () -> dataBudget.getUsedBytes() + admission.uploads.getUsedBytes())
                 .description("The memory of running requests and of partly received bodies")

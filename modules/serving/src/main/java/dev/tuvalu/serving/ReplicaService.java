@@ -4,6 +4,7 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.runtime.NodeContext;
+import dev.tuvalu.core.runtime.RecentQueueWait;
 import dev.tuvalu.core.service.ScoringService;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.ranking.Ranker;
@@ -32,6 +33,7 @@ public final class ReplicaService implements ScoringService {
     private final ShardReader reader;
     private final RowReadPool pool;
     private final Counter staleResponses;
+    private final RecentQueueWait queueWait;
 
     @SuppressWarnings("ThreadLocalUsage") // The buffers depend on this node's schema.
     private final ThreadLocal<Scratch> scratches;
@@ -41,6 +43,7 @@ public final class ReplicaService implements ScoringService {
         this.schema = context.schema();
         this.modelSettings = context.liveConfig().followConfig(ModelSettings::fromConfig);
         this.reader = reader;
+        this.queueWait = new RecentQueueWait(context::getNanos);
         this.pool = new RowReadPool(schema);
         this.scratches = ThreadLocal.withInitial(() -> createScratch(modelSettings.get()));
         this.staleResponses = Counter.builder("tuvalu.serving.stale.responses")
@@ -69,6 +72,15 @@ public final class ReplicaService implements ScoringService {
             pool.releaseRead(read);
             return response;
         });
+    }
+
+    @Override
+    public void recordQueueWait(long waitNanos) {
+        queueWait.recordWait(waitNanos);
+    }
+
+    public RecentQueueWait getQueueWait() {
+        return queueWait;
     }
 
     /** Returns this thread's buffers for the current settings. */

@@ -12,6 +12,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 
 /** The state that the calls of one listener share, apart from their operations' budgets. Thread-safe. */
 public final class Admission {
@@ -43,9 +44,12 @@ public final class Admission {
     public final TuvaluException backlogOverload = new TuvaluException(
             ErrorCode.OVERLOADED, "Too many requests are queued on this connection; use more connections or nodes");
 
+    private final LongConsumer waitRecorder;
     private final FastThreadLocal<ThreadLoad> threadLoads = new FastThreadLocal<>();
 
-    public Admission(FrontendSettings settings, AccessControl access, BulkExecutor bulkExecutor) {
+    public Admission(
+            FrontendSettings settings, AccessControl access, BulkExecutor bulkExecutor, LongConsumer waitRecorder) {
+        this.waitRecorder = waitRecorder;
         this.access = access;
         this.bulkExecutor = bulkExecutor;
         uploads = new UploadPool(settings.maxInFlightBytes());
@@ -56,7 +60,7 @@ public final class Admission {
     /** Returns the state of {@code loop}, which must be the calling thread's. */
     public ThreadLoad getThreadLoad(EventExecutor loop) {
         if (!threadLoads.isSet()) {
-            threadLoads.set(new ThreadLoad(loop));
+            threadLoads.set(new ThreadLoad(loop, waitRecorder));
         }
         return threadLoads.get();
     }

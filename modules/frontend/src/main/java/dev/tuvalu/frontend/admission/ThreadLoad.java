@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.tuvalu.api.RetryBudget;
 import dev.tuvalu.frontend.grpc.GrpcStreams;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class ThreadLoad {
     private static final int HEADER_REFUSALS_PER_SECOND = 1000;
 
     private final EventExecutor loop;
+    private final LongConsumer waitRecorder;
     private final LoadShedder shedder = new LoadShedder();
     private final RetryBudget headerRefusals =
             new RetryBudget(HEADER_REFUSALS_PER_SECOND, HEADER_REFUSALS_PER_SECOND, System::nanoTime);
@@ -35,7 +37,8 @@ public final class ThreadLoad {
     private @Nullable ConnectionGuard lastConnection;
     private boolean isRoundExceeded;
 
-    ThreadLoad(EventExecutor loop) {
+    ThreadLoad(EventExecutor loop, LongConsumer waitRecorder) {
+        this.waitRecorder = waitRecorder;
         this.loop = loop;
     }
 
@@ -58,6 +61,7 @@ public final class ThreadLoad {
             lastConnection = connection;
             connectionCount++;
         }
+        waitRecorder.accept(nowNanos - roundStartNanos);
         isRoundExceeded = (connectionCount > MIN_ROUND_CONNECTIONS || requestCount > MIN_ROUND_REQUESTS)
                 && nowNanos - roundStartNanos > MAX_ROUND_NANOS;
         return !isRoundExceeded || !shedder.shouldRefuse(true, nowNanos);
