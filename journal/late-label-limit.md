@@ -37,8 +37,25 @@ These are single runs of the real model in one process, with the manual's eight 
 The limit has a cost when late labels begin after 60,000 events of zeros: likes then had 0.81 of their rate and an AUC of 0.79, against 1.29 and 0.81 without it.
 Other clips have 0.5 to 0.95 of their like rate in the viral cases, which begin in that way.
 
-A model tester found a second cost. A clip's like rate rose from 2% to 20% after 40,000 impressions. With late likes it was predicted at 0.083 after 10,000 more, against 0.196 without the limit,
-which compares a prediction with the row's lifetime rate. The limit stays, because predictions of 1 are worse. A rate that decays with the row's impressions is untried.
+## A rising rate
+
+A model tester raised a clip's like rate from 2% to 20% after 40,000 impressions. The counted rate is a lifetime mean, so it [held the prediction down](bugs/rising-rate-with-late-labels.md).
+
+| Option | Assessment |
+|---|---|
+| A counted rate that decays with the row's impressions | Not built. A viral clip's likes follow all of its impressions, so they would be divided by the few that have not decayed. |
+| The lowest rate among four intervals of a fixed length | Not built. The likes of a million impressions can arrive during a few thousand further ones, which then look like a rate of 1. |
+| **The lowest rate among four intervals, each a 32nd of the row's swipes** | Chosen, wherever it exceeds the counted rate. A backlog that fills all four has at most about eight times the true rate, and has real zeros against it. |
+
+| `tuvalu evaluate`, 10,000 impressions after the change | Rate | No limit | Lifetime rate | With intervals |
+|---|---|---|---|---|
+| The rising clip, two seeds | 0.2 | 0.210, 0.205 | 0.071, 0.069 | 0.209, 0.209 |
+| The other clips of those runs | 0.02 | 0.020, 0.021 | 0.016, 0.018 | 0.020, 0.022 |
+| All rates rise fourfold | 0.08 | 0.084 | 0.078 | 0.083 |
+| A clip falls from 20% | 0.02 | 0.023 | 0.023 | 0.023 |
+
+The constants are the first that were tried. The delay grows with the clip's age: until its impressions have grown by an eighth to a sixth, a rise and a backlog produce the same events.
+The viral clips' errors remain. One whose likes arrive during a further tenth of its impressions has 2.15 times its rate, with or without the intervals.
 
 ## What failed
 

@@ -5,7 +5,8 @@ package dev.tuvalu.model.late;
  * predictions, each times its normalized weight. The <i>unit</i> is the mass that is as informative as one binary label.
  *
  * <p>Swipes earn a credit of predicted mass, which late labels spend. Labels beyond the credit are a <i>surplus</i>: no recent zeros oppose them,
- * so their loss has no minimum. The row's event count supplies one, the {@linkplain #estimateRate counted rate}.
+ * so their loss has no minimum. The row's event count supplies one, the {@linkplain #estimateRate counted rate}. That is a mean over the row's lifetime, so a
+ * higher {@link SustainedRate} replaces it.
  */
 final class LabelStatistics {
     /** The credit per predicted mass. Its excess over 1 lets ordinary training follow a rising rate. */
@@ -30,6 +31,8 @@ final class LabelStatistics {
      * row, which uses the geometric one.
      */
     private final boolean hasHarmonicLevel;
+
+    private final SustainedRate sustainedRate = new SustainedRate();
 
     private double swipeWeight;
     private double predictedMass;
@@ -90,6 +93,7 @@ final class LabelStatistics {
         swipeWeight += weight;
         predictedMass += predicted;
         labelMass += observed;
+        sustainedRate.addSwipes(weight, predicted, observed, unit, Math.max(swipeWeight, eventCount / workerRatio));
         double earned = CREDIT_FACTOR * predicted - observed;
         newCredit += earned;
         credit = Math.max(-CREDIT_TOLERANCE * unit, credit + earned);
@@ -129,6 +133,7 @@ final class LabelStatistics {
         }
         labelMass += mass;
         lateMass += mass;
+        sustainedRate.addLateLabel(mass);
         double fraction = Math.min(1, mass / Math.min(lateMass, LEVEL_MEMORY * unit));
         double bounded = Math.max(MIN_RATE, prediction);
         transformedLevel += fraction * ((hasHarmonicLevel ? 1 / bounded : StrictMath.log(bounded)) - transformedLevel);
@@ -174,6 +179,6 @@ final class LabelStatistics {
     }
 
     private double computeLevelRatio() {
-        return computeLevel() / estimateRate();
+        return computeLevel() / Math.max(estimateRate(), sustainedRate.computeRate());
     }
 }

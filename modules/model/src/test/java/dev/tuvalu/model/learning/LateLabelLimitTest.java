@@ -148,12 +148,37 @@ class LateLabelLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A row's late labels are limited by its lifetime rate",
-            withExceptions = AssertionError.class)
     void aClipWithLateLikesFollowsARiseOfItsRate() {
-        for (int step = 0; step < 500; step++) {
-            viralRate = step < 400 ? 0.02 : 0.2;
+        assertRiseIsFollowed(400);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A rise counts only after an eighth of the row's impressions",
+            withExceptions = AssertionError.class)
+    void anOldClipWithLateLikesFollowsARiseOfItsRate() {
+        assertRiseIsFollowed(1200);
+    }
+
+    @Test
+    void aBurstOfLateLikesDuringFurtherImpressionsIsNoRiseOfTheRate() {
+        trainEvents(drawSwipes(20_000), 500);
+        List<Event> viralSwipes =
+                Stream.generate(this::drawViralSwipe).limit(16_500).toList();
+        List<Event> impressions = removeLabels(viralSwipes, LIKE);
+        trainEvents(mixEvents(impressions.subList(0, 15_000), drawSwipes(15_000)), 500);
+
+        List<Event> burst = mixEvents(listLateEvents(viralSwipes, LIKE), impressions.subList(15_000, 16_500));
+        trainEvents(mixEvents(burst, drawSwipes(10_000)), 500);
+
+        // The burst has 11 times the clip's rate, and the counted rate alone gives 2.15.
+        assertThat(measureCalibration(viralSwipes, LIKE)).isBetween(0.5, 2.25);
+    }
+
+    /** A step has 100 impressions of the clip. */
+    private void assertRiseIsFollowed(int earlierStepCount) {
+        for (int step = 0; step < earlierStepCount + 100; step++) {
+            viralRate = step < earlierStepCount ? 0.02 : 0.2;
             List<Event> swipes =
                     mixEvents(Stream.generate(this::drawViralSwipe).limit(100).toList(), drawSwipes(300));
             trainEvents(mixEvents(removeLabels(swipes, LIKE), listLateEvents(swipes, LIKE)), 1000);
