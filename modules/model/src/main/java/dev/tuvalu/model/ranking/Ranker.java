@@ -54,14 +54,17 @@ public final class Ranker {
         float[][] probabilities =
                 scorer.scoreCandidates(network, reaction.keys(), rows, reaction.rowIndexes(), candidateCount);
         reserveCandidates(candidateCount);
-        double sumRange = combineObjectives(request, probabilities, candidateCount);
+        // Each call of a getter allocates an empty map for a request without weights.
+        Map<String, Float> weights =
+                request.getObjectiveWeightsCount() > 0 ? request.getObjectiveWeightsMap() : Map.of();
+        double sumRange = combineObjectives(weights, probabilities, candidateCount);
         int maxDepth = reaction.isActive(rows) ? reaction.demotions().length : 0;
         float[] scores = maxDepth == 0 ? predictions : demotedScores;
         if (maxDepth > 0) {
             reaction.computeDepths(candidateCount, depths);
         }
         for (int candidate = 0; maxDepth > 0 && candidate < candidateCount; candidate++) {
-            scores[candidate] = request.getObjectiveWeightsCount() > 0
+            scores[candidate] = !weights.isEmpty()
                     ? (float) (predictions[candidate] - depths[candidate] * 2 * sumRange)
                     : SkipReaction.demoteProbability(probabilities[0][candidate], depths[candidate], maxDepth)
                             * maxValues[0];
@@ -101,11 +104,9 @@ public final class Ranker {
     }
 
     /** Writes {@link #predictions}, and returns the width of their possible range. The sum runs in the schema's order. */
-    private double combineObjectives(ScoreRequest request, float[][] probabilities, int count) {
+    private double combineObjectives(Map<String, Float> weights, float[][] probabilities, int count) {
         float[] sums = predictions;
         Arrays.fill(sums, 0, count, 0);
-        Map<String, Float> weights =
-                request.getObjectiveWeightsCount() > 0 ? request.getObjectiveWeightsMap() : Map.of();
         double range = 0;
         for (int objective = 0; objective < (weights.isEmpty() ? 1 : maxValues.length); objective++) {
             float factor = maxValues[objective]
