@@ -89,6 +89,7 @@ public final class ReadViewPublisher {
             periodStepCount = 0;
             periodCapacity = 0;
         }
+        undoLog.startStep();
         return undoLog;
     }
 

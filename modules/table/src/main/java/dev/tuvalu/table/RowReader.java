@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read notes each table's read view, copies the rows without synchronization, and then checks the undo logs. If a
  * writer has changed a table meanwhile, the reader overwrites the changed rows with their logged values, after looking
- * that shard's keys up again if rows were inserted or removed. It takes a newer read view only when the log no longer reaches back to its own, which
- * requires the writer to have made progress. Neither side ever waits for the other.
+ * that shard's keys up again at the latest read view unless only the updates of one step have intervened. It repeats that only when the log no
+ * longer reaches back to its read view, which requires the writer to have made progress. Neither side ever waits for the other.
  */
 public final class RowReader {
     private static final int NO_KEY = -1;
@@ -30,6 +30,10 @@ public final class RowReader {
 
     private final KeyLookup lookup = new KeyLookup();
     private final IntList shardKeys = new IntList();
+    private final IntList keyShards = new IntList();
+    private final IntList keyPositions = new IntList();
+    private final IntList shardPositions = new IntList();
+    private final IntList entryOffsets = new IntList();
     private final IntList chainLinks = new IntList();
     private @Nullable RowStore[] stores = new RowStore[0];
     private @Nullable ReadView[] views = new ReadView[0];
@@ -59,9 +63,12 @@ public final class RowReader {
         if (format == null) {
             return;
         }
+        int[] shards = keyShards.resetValues(keys.getSize());
+        int[] positions = keyPositions.resetValues(keys.getSize());
         for (int start = 0; start < keys.getSize(); start += KeyLookup.BLOCK_SIZE) {
             int count = Math.min(KeyLookup.BLOCK_SIZE, keys.getSize() - start);
             lookup.findRows(stores, format, keys, start, count);
+            lookup.copyLocations(shards, positions, start, count);
             copyBlock(format, rows, start, count, withEventCounts);
         }
         VarHandle.loadLoadFence();
@@ -170,11 +177,8 @@ public final class RowReader {
         if (view != null && view.undoLog().getEndSequence() == view.startSequence()) {
             return view.version();
         }
-        indexShardKeys(shard, keys);
-        // While only weights change, the first pass has found the right rows.
-        if (view != null
-                && !view.undoLog().hasKeyChanges(view.startSequence())
-                && undoChanges(view, keys, rows, withEventCounts)) {
+        listShardKeys(shard);
+        if (view != null && undoSortedUpdates(view, rows, withEventCounts)) {
             return view.version();
         }
         for (int attempt = 0; ; attempt++) {
@@ -193,14 +197,42 @@ public final class RowReader {
         }
     }
 
-    /** Lists the indexes of one shard's keys, and chains them by ID. A batch may repeat a key. */
-    private void indexShardKeys(int shard, KeyBatch keys) {
+    private void listShardKeys(int shard) {
         shardKeys.clear();
-        for (int index = 0; index < keys.getSize(); index++) {
-            if (keys.getShard(index, stores.length) == shard) {
+        for (int index = 0; index < keyShards.getSize(); index++) {
+            if (keyShards.getValue(index) == shard) {
                 shardKeys.addValue(index);
             }
         }
+    }
+
+    /** Restores the rows that one step has updated after the read view; returns false after any other change, or if the log no longer has their values. */
+    private boolean undoSortedUpdates(ReadView view, RowBatch rows, boolean withEventCounts) {
+        UndoLog log = view.undoLog();
+        long start = view.startSequence();
+        long end = log.getEndSequence();
+        // While only weights change, the first pass has found the right positions.
+        if (!log.hasOnlySortedUpdates(start) || !log.retainsEntries(start)) {
+            return false;
+        }
+        int count = shardKeys.getSize();
+        int[] positions = shardPositions.resetValues(count);
+        int[] offsets = entryOffsets.resetValues(count);
+        for (int entry = 0; entry < count; entry++) {
+            positions[entry] = keyPositions.getValue(shardKeys.getValue(entry));
+        }
+        log.findUpdates(start, (int) (end - start), positions, offsets, count);
+        for (int entry = 0; entry < count; entry++) {
+            if (offsets[entry] != UndoLog.NO_ENTRY) {
+                log.restoreRow(start + offsets[entry], rows, shardKeys.getValue(entry), withEventCounts);
+            }
+        }
+        VarHandle.loadLoadFence();
+        return log.retainsEntries(start);
+    }
+
+    /** Chains the shard's keys by ID. A batch may repeat a key. */
+    private void chainShardKeys(KeyBatch keys) {
         int chainCount = IntMath.ceilingPowerOfTwo(Math.max(MIN_CHAIN_COUNT, 4 * shardKeys.getSize()));
         if (chainHeads.length < chainCount || chainHeads.length > 16 * chainCount) {
             chainHeads = new int[chainCount];
@@ -233,6 +265,10 @@ public final class RowReader {
         if (!log.retainsEntries(start)) {
             return false;
         }
+        if (end == start) {
+            return true;
+        }
+        chainShardKeys(keys);
         // Newest first, so that a key's oldest entry is the one that remains.
         for (int offset = (int) (end - start) - 1; offset >= 0; offset--) {
             long id = log.getId(start + offset);

@@ -3,6 +3,7 @@ package dev.tuvalu.table;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.table.memory.RowFormat;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -11,14 +12,21 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Entries are addressed by a sequence number that never wraps. A reader's copy of the entries from some sequence on
  * is valid only if {@link #retainsEntries} is true afterwards.
+ *
+ * <p>A step logs its updates first, by ascending position, so a reader finds the entries of its rows by binary search.
  */
 public final class UndoLog {
+    static final int NO_ENTRY = -1;
+
     /** An end sequence at which no entry is retained. */
     private static final long INVALIDATED = Long.MAX_VALUE;
 
     private final RowFormat format;
     private final int mask;
     private final long[] ids;
+    /** Defined only for the entries of {@link #appendEntries}. */
+    private final int[] positions;
+
     private final byte[] features;
     private final boolean[] presence;
     private final short[] weights;
@@ -27,8 +35,8 @@ public final class UndoLog {
     /** The end of the entries that are being written, which overwrite the oldest ones. */
     private final AtomicLong reservedSequence = new AtomicLong();
 
-    /** The sequence of the first entry of the latest block that may insert or remove rows. */
-    private final AtomicLong keyChangeSequence = new AtomicLong(-1);
+    /** The entries from this sequence on are updates of the latest step. */
+    private final AtomicLong sortedStartSequence = new AtomicLong();
 
     private volatile boolean growthRequested;
 
@@ -37,6 +45,7 @@ public final class UndoLog {
         this.format = format;
         this.mask = capacity - 1;
         this.ids = new long[capacity];
+        this.positions = new int[capacity];
         this.features = new byte[capacity];
         this.presence = new boolean[capacity];
         this.weights = new short[capacity * format.weightCount()];
@@ -58,24 +67,53 @@ public final class UndoLog {
         publishEntries(sequence + 1);
     }
 
-    /** Records the current values of the first {@code count} of {@code rows}, which are resident. */
-    public void appendEntries(long[] rows, int count) {
+    /** Records the current values of the first {@code count} of {@code rows}, which are resident at {@code rowPositions}. */
+    public void appendEntries(long[] rows, int[] rowPositions, int count) {
         long sequence = reserveEntries(count);
         for (int index = 0; index < count; index++) {
             long row = rows[index];
-            writeEntry(((int) sequence + index) & mask, format.getFeature(row), format.getId(row), row);
+            int entry = ((int) sequence + index) & mask;
+            positions[entry] = rowPositions[index];
+            writeEntry(entry, format.getFeature(row), format.getId(row), row);
         }
         publishEntries(sequence + count);
     }
 
-    /** Must precede the entries of rows that are inserted or removed, which changes the index. */
-    public void recordKeyChange() {
-        keyChangeSequence.setRelease(endSequence.getPlain());
+    /** Must precede the entries of each step. */
+    void startStep() {
+        sortedStartSequence.setRelease(endSequence.getPlain());
     }
 
-    /** Returns whether the writer may have inserted or removed a row since {@code startSequence}. */
-    boolean hasKeyChanges(long startSequence) {
-        return keyChangeSequence.getAcquire() >= startSequence;
+    /** Must precede the entries of rows that are inserted or removed, which changes the index. */
+    public void recordKeyChange() {
+        sortedStartSequence.setRelease(Long.MAX_VALUE);
+    }
+
+    /** Returns whether all entries from {@code startSequence} on are updates of one step, which move no row. */
+    boolean hasOnlySortedUpdates(long startSequence) {
+        return sortedStartSequence.getAcquire() <= startSequence;
+    }
+
+    /**
+     * Searches the {@code entryCount} sorted updates from {@code startSequence}, at least one, for each of the first {@code count}
+     * {@code rowPositions}. Writes each entry's offset from {@code startSequence}, or {@link #NO_ENTRY}, to {@code offsets}.
+     */
+    void findUpdates(long startSequence, int entryCount, int[] rowPositions, int[] offsets, int count) {
+        int start = (int) startSequence;
+        Arrays.fill(offsets, 0, count, 0);
+        // All searches advance together and without branches, so that their cache misses overlap.
+        for (int length = entryCount; length > 1; length -= length / 2) {
+            int half = length / 2;
+            for (int index = 0; index < count; index++) {
+                long difference = (long) rowPositions[index] - positions[(start + offsets[index] + half) & mask];
+                offsets[index] += half & ~(int) (difference >> 63);
+            }
+        }
+        for (int index = 0; index < count; index++) {
+            if (positions[(start + offsets[index]) & mask] != rowPositions[index]) {
+                offsets[index] = NO_ENTRY;
+            }
+        }
     }
 
     /** Makes every read that started with this log start again. The writer does not append afterwards. */

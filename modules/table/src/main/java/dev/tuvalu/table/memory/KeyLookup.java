@@ -103,6 +103,12 @@ public final class KeyLookup {
         return addresses[offset];
     }
 
+    /** Copies the shards and the positions of the block's {@code count} keys to the given arrays, from {@code start} on. */
+    public void copyLocations(int[] keyShards, int[] keyPositions, int start, int count) {
+        System.arraycopy(shards, 0, keyShards, start, count);
+        System.arraycopy(positions, 0, keyPositions, start, count);
+    }
+
     /** Copies the references that the loops need for every key, and returns the pages of one of the stores. */
     private RowPages collectTables(@Nullable RowStore[] storesByShard) {
         if (pageTables.length != storesByShard.length) {

@@ -61,15 +61,25 @@ public final class RowPages {
 
     /** Returns the address of a row, or {@link RowFormat#ABSENT_ROW} if its page is not allocated. */
     long getAddress(int position) {
-        return getAddress(pages, position);
+        return getAddressInPage(getPage(pages, getEntry(position)), position);
     }
 
-    public long getAddress(long[] pageTable, int position) {
-        return getAddressInPage(getPage(pageTable, getEntry(position)), position);
+    /** Writes the addresses of the first {@code count} {@code positions}. A large page table misses the cache, so its loads have their own loop. */
+    public void locateRows(int[] positions, long[] addresses, int count) {
+        long[] pageTable = pages;
+        for (int index = 0; index < count; index++) {
+            addresses[index] = getEntry(positions[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            addresses[index] = getPage(pageTable, (int) addresses[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            addresses[index] = getAddressInPage(addresses[index], positions[index]);
+        }
     }
 
     /** Returns the current page table, which may lack pages that are added later. */
-    public long[] getPageTable() {
+    long[] getPageTable() {
         return pages;
     }
 

@@ -36,6 +36,7 @@ public final class StepApplier {
     private final StepColumns columns;
     private final KeyLookup lookup = new KeyLookup();
     private final long[] selectedRows = new long[KeyLookup.BLOCK_SIZE];
+    private final int[] selectedPositions = new int[KeyLookup.BLOCK_SIZE];
     private final int[] selectedIndexes = new int[KeyLookup.BLOCK_SIZE];
     private long baseVersion;
 
@@ -143,7 +144,7 @@ public final class StepApplier {
 
     private void applyUpdates(UndoLog undoLog, long clockMillis, int start, int count) {
         int selectedCount = selectRows(columns.getUpdatePositions(), start, count);
-        undoLog.appendEntries(selectedRows, selectedCount);
+        undoLog.appendEntries(selectedRows, selectedPositions, selectedCount);
         for (int offset = 0; offset < selectedCount; offset++) {
             columns.applyUpdate(selectedIndexes[offset], selectedRows[offset]);
         }
@@ -154,12 +155,11 @@ public final class StepApplier {
     }
 
     private void applyTombstones(UndoLog undoLog, int start, int count) {
-        IntList positions = columns.getTombstonePositions();
-        int selectedCount = selectRows(positions, start, count);
+        int selectedCount = selectRows(columns.getTombstonePositions(), start, count);
         undoLog.recordKeyChange();
-        undoLog.appendEntries(selectedRows, selectedCount);
+        undoLog.appendEntries(selectedRows, selectedPositions, selectedCount);
         for (int offset = 0; offset < selectedCount; offset++) {
-            int removedPosition = positions.getValue(selectedIndexes[offset]);
+            int removedPosition = selectedPositions[offset];
             recordDormantChange(removedPosition);
             store.removeRow(removedPosition);
         }
@@ -170,22 +170,21 @@ public final class StepApplier {
      * Only those are prefetched, because a loading table repeats each recent step for a few segments at a time.
      */
     private int selectRows(IntList positions, int start, int count) {
-        RowPages pages = store.getPages();
-        long[] pageTable = pages.getPageTable();
         int selectedCount = 0;
         for (int index = start; index < start + count; index++) {
             int position = positions.getValue(index);
             if (isSelected(position)) {
-                selectedRows[selectedCount] = pages.getAddress(pageTable, position);
+                selectedPositions[selectedCount] = position;
                 selectedIndexes[selectedCount++] = index;
             }
         }
+        store.getPages().locateRows(selectedPositions, selectedRows, selectedCount);
         lookup.prefetchRows(selectedRows, selectedCount, format);
         for (int offset = 0; offset < selectedCount; offset++) {
             if (format.getFeature(selectedRows[offset]) == RowFormat.NO_FEATURE) {
                 throw new IllegalStateException(
                         "This copy has diverged from its log: a step changes position %d, which is free at version %d"
-                                .formatted(positions.getValue(selectedIndexes[offset]), baseVersion));
+                                .formatted(selectedPositions[offset], baseVersion));
             }
         }
         return selectedCount;
