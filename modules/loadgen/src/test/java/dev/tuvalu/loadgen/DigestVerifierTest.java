@@ -8,6 +8,7 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DigestResponse;
 import dev.tuvalu.api.v1.StatusResponse;
+import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.loadgen.audit.DigestVerifier;
 import dev.tuvalu.loadgen.connection.ClusterConnection;
 import java.time.Duration;
@@ -92,6 +93,34 @@ class DigestVerifierTest {
 
         assertThat(result.copyCount()).isEqualTo(6);
         assertThat(result.differences()).hasSize(2);
+    }
+
+    @Test
+    void comparesIdleShardsWhileCopiesFinishLoadingOneAfterAnother() {
+        cluster.loadingNodes.add("trainer-0", 1);
+        cluster.loadingNodes.add("replica-1", 2);
+        cluster.maximumDigestVersion = 50;
+
+        DigestVerifier.Result result = verifier.verifyCopies();
+
+        assertThat(result.differences()).isEmpty();
+        assertThat(result.copyCount()).isEqualTo(6);
+    }
+
+    @Test
+    void keepsTheDigestsOfAnIdleShardWhoseLargestLeadTimesOut() {
+        cluster.maximumDigestVersion = 120;
+        Topology.Node failingNode = cluster.getTopology().getNodes(2);
+        ClusterConnection connection = Reflection.newProxy(
+                ClusterConnection.class,
+                (_, method, arguments) -> method.getName().equals("getDigest") && arguments[0].equals(failingNode)
+                        ? CompletableFuture.failedFuture(new TuvaluException(ErrorCode.UNAVAILABLE, "Connection reset"))
+                        : method.invoke(cluster, arguments));
+
+        DigestVerifier.Result result = new DigestVerifier(connection).verifyCopies();
+
+        assertThat(result.differences()).isEmpty();
+        assertThat(result.omissions()).containsOnlyKeys(failingNode.getName());
     }
 
     @Test

@@ -48,6 +48,7 @@ final class FakeCluster implements ClusterConnection {
     final Multiset<String> loadingNodes = HashMultiset.create();
 
     long minimumDigestVersion;
+    long maximumDigestVersion = Long.MAX_VALUE;
 
     private final Set<Fingerprint> savedBatches = new HashSet<>();
     private final List<Multiset<Long>> eventCounts =
@@ -143,6 +144,7 @@ final class FakeCluster implements ClusterConnection {
     @Override
     public CompletableFuture<DigestResponse> getDigest(Topology.Node node, DigestRequest request) {
         return request.getStartVersion() < minimumDigestVersion
+                        || request.getStartVersion() > maximumDigestVersion
                         || (scorers.contains(node.getName())
                                 && request.getShard() == 0
                                 && request.getActiveRowLimit() != 8)

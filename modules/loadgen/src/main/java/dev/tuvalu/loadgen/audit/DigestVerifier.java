@@ -5,10 +5,12 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DigestRequest;
@@ -33,7 +35,7 @@ import java.util.stream.Stream;
  * Compares the digests of all copies of each shard at equal versions, while training continues.
  *
  * <p>All copies must receive their request before they reach its start version. A shard for which one did not is
- * requested again with a larger lead over its newest copy, and so is one that has gained a copy meanwhile.
+ * requested again with a larger lead over its newest copy. One that has only gained a copy meanwhile keeps its lead.
  *
  * <p>A scorer stores only the active rows. A second pass therefore compares those rows on all copies.
  */
@@ -141,14 +143,27 @@ public final class DigestVerifier {
         List<Integer> remainingShards = IntStream.range(0, shardCount).boxed().toList();
         var results = new TreeMap<Integer, ShardDigests>();
         var differences = new ArrayList<String>();
+        Multiset<Integer> failureCounts = HashMultiset.create();
         finder.refreshCopies();
         for (int attempt = 0; attempt < LEADS_IN_VERSIONS.length && !remainingShards.isEmpty(); attempt++) {
-            int lead = LEADS_IN_VERSIONS[attempt];
             for (List<Integer> shards : Lists.partition(remainingShards, MAX_CONCURRENT_SHARDS)) {
-                Maps.toMap(shards, shard -> requestDigests(shard, finder.listCopies(shard), lead, activeRowLimit))
+                Maps.toMap(
+                                shards,
+                                shard -> requestDigests(
+                                        shard,
+                                        finder.listCopies(shard),
+                                        LEADS_IN_VERSIONS[failureCounts.count(shard)],
+                                        activeRowLimit))
                         .forEach((shard, pending) -> {
                             ShardDigests result = collectDigests(pending);
-                            results.put(shard, result);
+                            if (!result.errors().isEmpty()) {
+                                failureCounts.add(shard);
+                            }
+                            // An idle shard does not reach the largest lead before the calls time out.
+                            results.merge(
+                                    shard,
+                                    result,
+                                    (previous, next) -> next.digests().isEmpty() ? previous : next);
                             differences.addAll(listDifferences(shard, result));
                         });
                 finder.refreshCopies();
