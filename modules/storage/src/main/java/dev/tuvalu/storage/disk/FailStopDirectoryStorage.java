@@ -1,9 +1,11 @@
 package dev.tuvalu.storage.disk;
 
+import dev.tuvalu.storage.common.PrivateFields;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.CheckpointSource;
@@ -81,6 +83,17 @@ final class FailStopDirectoryStorage extends SingleDirectoryDbLedgerStorage {
     @Override
     public void updateEntriesLocations(Iterable<EntryLocation> locations) throws IOException {
         DurableWrites.runWrite(() -> super.updateEntriesLocations(locations));
+    }
+
+    /** Makes each compaction due whose last run is later than the wall clock, as after a backward step. Call it on the collector's thread. */
+    void resetFutureCompactionTimes() {
+        Object collector = PrivateFields.readField(this, "gcThread", Object.class);
+        for (String field :
+                List.of("lastMinorCompactionTime", "lastMajorCompactionTime", "lastEntryLocationCompactionTime")) {
+            if (PrivateFields.readField(collector, field, Long.class) > System.currentTimeMillis()) {
+                PrivateFields.writeField(collector, field, 0L);
+            }
+        }
     }
 
     /** Returns each ledger's last entry ID, or -1, as the next start will find it. Requires {@link #shutdown}. */

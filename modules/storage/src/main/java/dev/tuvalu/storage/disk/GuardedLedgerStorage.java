@@ -118,6 +118,11 @@ public final class GuardedLedgerStorage extends DbLedgerStorage implements Verif
         getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(unverifiedLedgerIds::add);
     }
 
+    @Override
+    public void prepareCompaction() {
+        requireNonNull(directoryStorage).resetFutureCompactionTimes();
+    }
+
     /** Returns the mutable set of the ledgers of which an entry could not be read. */
     public Set<Long> getCorruptLedgerIds() {
         return corruptLedgerIds;

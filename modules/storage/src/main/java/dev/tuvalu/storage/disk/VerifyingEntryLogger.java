@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import org.apache.bookkeeper.bookie.AbstractLogCompactor;
 import org.apache.bookkeeper.bookie.BookieImpl;
@@ -44,6 +45,9 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
 
         /** Called when a scan has skipped bytes, which may have been an entry of any ledger. */
         void handleDamage() throws IOException;
+
+        /** Called by the garbage collector's thread in each run, before it decides whether a compaction is due. */
+        default void prepareCompaction() {}
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(VerifyingEntryLogger.class);
@@ -110,6 +114,13 @@ final class VerifyingEntryLogger extends DefaultEntryLogger {
             throw ProcessRestart.restartProcess(Throwables.getRootCause(e));
         }
         flush();
+    }
+
+    /** Only the garbage collector calls this. */
+    @Override
+    public Set<Long> getFlushedLogIds() {
+        owner.prepareCompaction();
+        return super.getFlushedLogIds();
     }
 
     @Override

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GuardedLedgerStorageTest {
     private GuardedLedgerStorage storage;
@@ -107,7 +106,6 @@ class GuardedLedgerStorageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "BookKeeper schedules compactions by the wall clock", withExceptions = AssertionError.class)
     void compactionRemovesTheFileOfADeletedLedgerAfterABackwardClockStep() throws Exception {
         assertThat(deleteLedgerAndCollectGarbage(Duration.ofDays(-1))).doesNotExist();
     }
