@@ -34,6 +34,12 @@ public final class Limits {
     /** Applies to an HTTP body and to a gRPC message. */
     public static final int MAX_REQUEST_BYTES = 32 << 20;
 
+    /** The dense network and its optimizer state. They share one log entry of 60 MiB with the other fields of a step. */
+    public static final int MAX_DENSE_MODEL_BYTES = (60 << 20) - (16 << 10);
+
+    /** Replaces {@link #MAX_REQUEST_BYTES} for SendOperation, which may have a whole dense model. The entry adds a barrier. */
+    public static final int MAX_OPERATION_REQUEST_BYTES = MAX_DENSE_MODEL_BYTES + (4 << 10);
+
     /** Keeps the step of one row operation well within a ledger entry. */
     public static final int MAX_OPERATION_BYTES = 4 << 20;
 

@@ -215,9 +215,11 @@ public final class TuvaluClient implements AutoCloseable {
             MessageLite request,
             Function<Endpoint, CompletableFuture<R>> operation) {
         int sizeBytes = request.getSerializedSize();
+        int maxBytes =
+                request instanceof SendOperationRequest ? Limits.MAX_OPERATION_REQUEST_BYTES : Limits.MAX_REQUEST_BYTES;
         try {
-            if (sizeBytes > Limits.MAX_REQUEST_BYTES) {
-                throw ErrorMessages.createRequestTooLarge(sizeBytes, Limits.MAX_REQUEST_BYTES);
+            if (sizeBytes > maxBytes) {
+                throw ErrorMessages.createRequestTooLarge(sizeBytes, maxBytes);
             }
             budget.acquireBytes((long) sizeBytes + CALL_OVERHEAD_BYTES);
         } catch (TuvaluException error) {

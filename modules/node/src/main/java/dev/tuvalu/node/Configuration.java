@@ -11,6 +11,8 @@ import com.typesafe.config.ConfigValue;
 import dev.tuvalu.core.data.ObjectiveKeys;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.data.SchemaParser;
+import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.dense.DenseModels;
 import dev.tuvalu.model.row.TableKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -69,8 +71,7 @@ public final class Configuration {
                     entry.getValue().origin().description());
         }
         validateSharedTables(config, schema);
-        ObjectiveKeys.readSkipThresholds(config);
-
+        DenseModels.validateSize(schema, ModelSettings.fromConfig(config));
         return config;
     }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigValue;
+import dev.tuvalu.api.Limits;
+import dev.tuvalu.core.storage.LedgerStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +33,20 @@ class ConfigurationTest {
 
         assertThat(listValues(documented))
                 .containsExactlyInAnyOrderEntriesOf(listValues(Configuration.loadConfig(null, List.of())));
+    }
+
+    @Test
+    void refusesADenseNetworkThatExceedsALogEntry() {
+        assertThat(loadWideModel(59).getStringList("model.features")).hasSize(59);
+        assertThatThrownBy(() -> loadWideModel(60)).hasMessageContaining("Lower model.hidden_units");
+        assertThat(Limits.MAX_OPERATION_REQUEST_BYTES).isLessThan(LedgerStore.MAX_ENTRY_BYTES);
+    }
+
+    private static Config loadWideModel(int featureCount) {
+        String features = IntStream.range(2, featureCount)
+                .mapToObj(index -> "f" + index)
+                .collect(Collectors.joining(",", "model.features=[user,category,", "]"));
+        return Configuration.loadConfig(null, List.of(features, "model.dimension=256", "model.hidden_units=1024"));
     }
 
     @Test

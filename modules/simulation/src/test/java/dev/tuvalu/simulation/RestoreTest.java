@@ -330,9 +330,6 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The dense network is sent in one message of at most 32 MiB",
-            withExceptions = AssertionError.class)
     void restoresADenseNetworkThatExceedsOneMessage() throws IOException {
         List<String> features =
                 IntStream.range(0, 29).mapToObj(index -> "feature" + index).toList();

@@ -164,7 +164,7 @@ final class SimulatedModel implements ClusterModel {
 
     @Override
     public void sendOperation(RowOperation operation) {
-        checkSize(operation, Limits.MAX_REQUEST_BYTES);
+        checkSize(operation, Limits.MAX_OPERATION_REQUEST_BYTES);
         beforeOperation.accept(operation);
         if (isLost.test(operation)) {
             return;

@@ -60,7 +60,9 @@ public final class GrpcServices {
                         .addMethod(bindMethod(IngestGrpc.getUpdateSourcesMethod(), operations.sourceUpdate))
                         .addMethod(bindMethod(IngestGrpc.getDeleteRowsMethod(), operations.deletion))
                         .addMethod(bindMethod(
-                                IngestGrpc.getSendOperationMethod(), operations.rowOperation, Limits.MAX_REQUEST_BYTES))
+                                IngestGrpc.getSendOperationMethod(),
+                                operations.rowOperation,
+                                Limits.MAX_OPERATION_REQUEST_BYTES))
                         .build(),
                 ServerServiceDefinition.builder(ScoringGrpc.getServiceDescriptor())
                         .addMethod(bindMethod(ScoringGrpc.getScoreMethod(), operations.score))

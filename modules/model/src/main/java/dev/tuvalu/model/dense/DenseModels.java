@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
@@ -15,6 +16,17 @@ import java.util.stream.IntStream;
 /** Validates and converts the dense model of a row operation. It does not need the vector module. */
 public final class DenseModels {
     private DenseModels() {}
+
+    /** Throws {@link IllegalArgumentException} if the model would exceed the log entry of a step or of a restore. */
+    public static void validateSize(Schema schema, ModelSettings settings) {
+        var shape = new ModelShape(schema, settings);
+        long sizeBytes = (long) Float.BYTES * (shape.getParameterCount() + shape.getGroupCount());
+        checkArgument(
+                sizeBytes <= Limits.MAX_DENSE_MODEL_BYTES,
+                "The dense network has %s bytes; the limit is %s. Lower model.hidden_units, model.dimension or the number of model.features",
+                sizeBytes,
+                Limits.MAX_DENSE_MODEL_BYTES);
+    }
 
     /** Throws {@link IllegalArgumentException} unless a cluster of {@code schema} can score with and train the model. */
     public static void validateModel(Schema schema, ModelSettings settings, DenseModel model) {

@@ -1,0 +1,10 @@
+# A dense network above 32 MiB could not be restored
+
+- **Found by** two testers, both models. With 33 features of dimension 256 and 1,024 hidden units, `snapshot` succeeded, and `restore` failed after its beginning with
+  `34615870 bytes exceed the limit of 33554432`. The incomplete restore then blocked snapshots. With 64 such features, each trainer exited at its first step.
+- **Cause:** A restore sends the network as one operation, and the client and the server applied the limit of an event batch to it. No check compared a network with the 60 MiB of a log entry.
+- **Fix:** One constant now bounds both. A configuration whose network exceeds it is refused with the keys to lower, and `SendOperation` accepts any network within it.
+  Sending the network in parts was rejected: a step has the whole network anyway, and the parts would have needed a new stored format.
+- **Limits:** An ingest node of the previous release still refuses such a message, so restore such a model after the last one is replaced.
+- **Cost:** A call with the scope `admin` can have 60 MiB in place of 32.
+- **Tests:** `RestoreTest.restoresADenseNetworkThatExceedsOneMessage` and `ConfigurationTest.refusesADenseNetworkThatExceedsALogEntry`.
