@@ -37,18 +37,23 @@ class ReplayRecoveryIT extends RecoveryFixture {
         Path events = writeEvents();
         String replayId = "--replay-id=" + keepsIngestNodes;
         List<String> earlierNames = listSources().stream().map(Source::getName).toList();
-        cluster.killNode("trainer-0");
-        cluster.killNode("trainer-1");
         try (StorageClient storage =
                 StorageClient.connect(cluster.getLocalCluster().loadConfig())) {
-            List<Long> trainedLedgerIds =
-                    listLedgers(storage).stream().map(LogLedger::getLedgerId).toList();
             Process replay = CommandResult.prepareTuvalu(
                             "replay", events, replayId, "--event-rate=5000", "--dir", directory)
                     .start();
             List<Long> lostLedgerIds;
             try {
-                waitForOffset(earlierNames, EVENT_COUNT / 4);
+                // The command needs the trainers for the record of deletions, which it reads before its first event.
+                waitForOffset(earlierNames, 2);
+                TestCluster.sendSignal(replay.pid(), "STOP");
+                cluster.killNode("trainer-0");
+                cluster.killNode("trainer-1");
+                List<Long> trainedLedgerIds = listLedgers(storage).stream()
+                        .map(LogLedger::getLedgerId)
+                        .toList();
+                TestCluster.sendSignal(replay.pid(), "CONT");
+                waitForOffset(earlierNames, EVENT_COUNT / 3);
                 lostLedgerIds = listLedgers(storage).stream()
                         .filter(ledger -> ledger.getState() != LogLedger.State.OPEN)
                         .map(LogLedger::getLedgerId)

@@ -46,6 +46,11 @@ final class ReplayCommand extends Subcommand {
                     + " and sends lost events that some shards may have trained.")
     private boolean allowsLostOffsets;
 
+    @Option(
+            names = "--allow-unrecorded-deletions",
+            description = "Sends events that are older than the record of deletions; deleted rows can return.")
+    private boolean allowsUnrecordedDeletions;
+
     @Override
     public Integer call() throws IOException {
         checkArgument(eventRate > 0, "--event-rate is %s; expected a positive number", eventRate);
@@ -68,9 +73,15 @@ final class ReplayCommand extends Subcommand {
     private void replayFiles(List<Path> files, GrpcConnection connection) throws IOException {
         try (SortedEvents history = input.loadEvents(files, EventSchema.fromTopology(connection.getTopology()))) {
             var sender = new ReplaySender(
-                    connection::listSources, connection::sendBatch, input::printNotice, Ticker.systemTicker());
+                    connection::listSources,
+                    new DeletionReader(connection)::readDeletions,
+                    connection::sendBatch,
+                    input::printNotice,
+                    Ticker.systemTicker());
             FileReplayer.Result result = FileReplayer.replayEvents(
-                    history, new FileReplayer.Options(replayId, eventRate, allowsLostOffsets), sender);
+                    history,
+                    new FileReplayer.Options(replayId, eventRate, allowsLostOffsets, allowsUnrecordedDeletions),
+                    sender);
             new Visibility(connection).waitForAcknowledgedEvents(VISIBILITY_TIMEOUT);
             printResult(result, history.getSummary());
         }
@@ -84,12 +95,19 @@ final class ReplayCommand extends Subcommand {
                             "%d of them were resent, and were already saved by an earlier attempt or replay; they count once.%n",
                             result.resentCount());
         }
-        if (result.savedCount() < summary.eventCount()) {
+        if (result.droppedCount() > 0) {
+            getOutput()
+                    .printf(
+                            "%d events were dropped: they name a deleted ID, and have no timestamp after its deletion.%n",
+                            result.droppedCount());
+        }
+        long duplicateCount = summary.eventCount() - result.savedCount() - result.droppedCount();
+        if (duplicateCount > 0) {
             getOutput()
                     .printf(
                             "%d events are duplicates: an earlier replay had saved or skipped them, so they were not trained again."
                                     + " If a restore has undone them, pass a new --replay-id.%n",
-                            summary.eventCount() - result.savedCount());
+                            duplicateCount);
         }
         if (input.skipsInvalidRows()) {
             getOutput().printf("%d invalid rows were skipped.%n", summary.skippedCount());

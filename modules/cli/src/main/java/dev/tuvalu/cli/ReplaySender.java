@@ -26,6 +26,7 @@ final class ReplaySender implements ReplayCluster {
     private static final Duration NOTICE_INTERVAL = Duration.ofSeconds(30);
 
     private final Supplier<CompletableFuture<SourceList>> listSources;
+    private final Supplier<ObservedDeletions> readDeletions;
     private final BiFunction<SendEventsRequest, CallListener, CompletableFuture<TokenResponse>> sendEvents;
     private final Consumer<String> printNotice;
     private final Ticker ticker;
@@ -33,10 +34,12 @@ final class ReplaySender implements ReplayCluster {
 
     ReplaySender(
             Supplier<CompletableFuture<SourceList>> listSources,
+            Supplier<ObservedDeletions> readDeletions,
             BiFunction<SendEventsRequest, CallListener, CompletableFuture<TokenResponse>> sendEvents,
             Consumer<String> printNotice,
             Ticker ticker) {
         this.listSources = listSources;
+        this.readDeletions = readDeletions;
         this.sendEvents = sendEvents;
         this.printNotice = printNotice;
         this.ticker = ticker;
@@ -49,9 +52,17 @@ final class ReplaySender implements ReplayCluster {
     }
 
     @Override
+    public ObservedDeletions readDeletions() {
+        return readDeletions.get();
+    }
+
+    @Override
     public Acknowledgement sendBatch(SendEventsRequest batch) {
         var resends = new ResendDetector();
         TokenResponse response = retryCall(() -> resends.observeCall(listener -> sendEvents.apply(batch, listener)));
+        if (response.getFenced()) {
+            return new Acknowledgement(Delivery.FENCED, response.getSourceOffset());
+        }
         Delivery delivery = !response.getDuplicate()
                 ? Delivery.SAVED
                 : resends.mayHaveSaved(response) ? Delivery.RESENT : Delivery.DUPLICATE;

@@ -9,7 +9,9 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.client.CallListener;
+import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.replay.ReplayCluster.Delivery;
+import dev.tuvalu.replay.ReplayCluster.ObservedDeletions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,12 @@ final class ReplaySenderTest {
                 .isEqualTo(Delivery.RESENT);
         assertThat(sendBatch(CallListener::recordHedge, TokenResponse.getDefaultInstance()))
                 .isEqualTo(Delivery.SAVED);
+    }
+
+    @Test
+    void doesNotReportAFencedBatchAsSaved() {
+        assertThat(sendBatch(_ -> {}, TokenResponse.newBuilder().setFenced(true).build()))
+                .isEqualTo(Delivery.FENCED);
     }
 
     @Test
@@ -73,7 +81,12 @@ final class ReplaySenderTest {
                 return elapsed.toNanos();
             }
         };
-        return new ReplaySender(CompletableFuture::new, (_, listener) -> call.apply(listener), notices::add, ticker)
+        return new ReplaySender(
+                        CompletableFuture::new,
+                        () -> new ObservedDeletions(DeletionSet.EMPTY, ""),
+                        (_, listener) -> call.apply(listener),
+                        notices::add,
+                        ticker)
                 .sendBatch(SendEventsRequest.getDefaultInstance())
                 .delivery();
     }

@@ -97,7 +97,7 @@ final class DeadLetterWriter {
                         DeadLetterId.PARTITION_HEADER,
                         encodeText(invalid.original().partition()))
                 .add(DeadLetterId.OFFSET_HEADER, encodeText(invalid.original().offset()))
-                .add(DeadLetterId.TIMESTAMP_HEADER, encodeText(DeletionFilter.getTimestamp(invalid.original())))
+                .add(DeadLetterId.TIMESTAMP_HEADER, encodeText(DecodedRecords.getTimestamp(invalid.original())))
                 .add(DeadLetterId.DESTINATION_HEADER, encodeText(settings.deadLetterTopic()))
                 .add(DeadLetterId.GROUP_HEADER, encodeText(settings.group()))
                 .add(DeadLetterId.SOURCE_HEADER, encodeText(rejecter.sourceName()))

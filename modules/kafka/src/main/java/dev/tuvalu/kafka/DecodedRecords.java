@@ -4,8 +4,8 @@ import com.google.common.collect.Lists;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.core.data.DeletionFilter;
 import dev.tuvalu.core.data.DeletionSet;
-import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.kafka.DeadLetterWriter.InvalidRecord;
 import dev.tuvalu.request.JsonEventDecoder;
 import java.time.Instant;
@@ -55,7 +55,7 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
         if (!settings.allowsUnrecordedDeletions()) {
             valid.forEach(record -> checkDeletionsAreRecorded(deletions, record));
         }
-        var filter = new DeletionFilter(Schema.fromTopology(topology), deletions);
+        var filter = new DeletionFilter<>(topology.getFeaturesList(), deletions, DecodedRecords::getTimestamp);
         List<ConsumerRecord<byte[], byte[]>> retained = filter.selectRetainedRecords(result.events(), valid);
         SendEventsRequest events = retained.size() == valid.size()
                 ? result.events()
@@ -72,8 +72,17 @@ record DecodedRecords(SendEventsRequest request, List<InvalidRecord> invalidReco
                         Lists.transform(records, record -> Objects.requireNonNullElse(record.value(), EMPTY_VALUE)));
     }
 
+    /** A dead letter has the timestamp of its original. A record may have no timestamp. */
+    static long getTimestamp(ConsumerRecord<byte[], byte[]> record) {
+        return Math.max(
+                DeletionFilter.MIN_TIMESTAMP,
+                Math.min(
+                        record.timestamp(),
+                        DeadLetterId.findOriginalTimestamp(record).orElse(Long.MAX_VALUE)));
+    }
+
     private static void checkDeletionsAreRecorded(DeletionSet deletions, ConsumerRecord<byte[], byte[]> record) {
-        if (DeletionFilter.getTimestamp(record) <= deletions.getTruncatedTimestamp()) {
+        if (getTimestamp(record) <= deletions.getTruncatedTimestamp()) {
             throw new KafkaException(
                     "Offset %d of %s-%d is older than the record of deletions, which is complete only after %s, so deleted rows could return; pass --skip-to, or --allow-unrecorded-deletions and repeat those deletions"
                             .formatted(

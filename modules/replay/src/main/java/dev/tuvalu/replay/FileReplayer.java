@@ -31,17 +31,23 @@ public final class FileReplayer {
      * @param eventsPerSecond limits the sending rate; may be infinite
      * @param allowsLostOffsets whether a source starts at the first event although its offset may have been lost, and
      *     whether lost events are sent although some shards may have trained them
+     * @param allowsUnrecordedDeletions whether events are sent although they are older than the record of deletions
      */
-    public record Options(String replayId, double eventsPerSecond, boolean allowsLostOffsets) {}
+    public record Options(
+            String replayId, double eventsPerSecond, boolean allowsLostOffsets, boolean allowsUnrecordedDeletions) {}
 
     /**
      * The events that this run has saved. Another run has passed the others.
      *
      * @param resentCount the part of {@code savedCount} that was reported as a duplicate of an attempt without a response
+     * @param droppedCount the further events that this run has omitted, because they name an ID that was deleted after them
      */
-    public record Result(long savedCount, long resentCount) {
+    public record Result(long savedCount, long resentCount, long droppedCount) {
+        static final Result EMPTY = new Result(0, 0, 0);
+
         Result addCounts(Result other) {
-            return new Result(savedCount + other.savedCount, resentCount + other.resentCount);
+            return new Result(
+                    savedCount + other.savedCount, resentCount + other.resentCount, droppedCount + other.droppedCount);
         }
     }
 
@@ -88,12 +94,13 @@ public final class FileReplayer {
         offsets.readSources();
         var gaps = new GapSender(identity, offsets, options);
         if (offsets.isFinished() && !gaps.hasGaps()) {
-            return new Result(0, 0);
+            return Result.EMPTY;
         }
         offsets.startSources(options.allowsLostOffsets());
-        Result result = gaps.sendGaps(history, cluster);
+        var filter = new BatchFilter(cluster, history, options.allowsUnrecordedDeletions());
+        Result result = gaps.sendGaps(history, cluster, filter);
         if (!offsets.isFinished()) {
-            result = result.addCounts(sendStripes(history, options, cluster, identity, offsets));
+            result = result.addCounts(sendStripes(history, options, cluster, filter, identity, offsets));
         }
         offsets.readSources();
         if (!offsets.isFinished()) {
@@ -107,13 +114,15 @@ public final class FileReplayer {
             SortedEvents history,
             Options options,
             ReplayCluster cluster,
+            BatchFilter filter,
             ReplayIdentity identity,
             ReplayOffsets offsets)
             throws IOException {
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             List<Stripe> stripes = identity.sourceNames().stream()
                     .map(name -> new Stripe(
-                            new StripeSender(cluster, history.getSchema(), identity, name, offsets.getOffset(name)),
+                            new StripeSender(
+                                    cluster, history.getSchema(), filter, identity, name, offsets.getOffset(name)),
                             executor))
                     .toList();
             try {
@@ -185,7 +194,7 @@ public final class FileReplayer {
 
     private Result sendRows(SortedEvents history) throws IOException {
         history.forEachRow("Sending", this::addRow);
-        var result = new Result(0, 0);
+        var result = Result.EMPTY;
         for (Stripe stripe : stripes) {
             result = result.addCounts(stripe.waitForResult());
         }

@@ -49,11 +49,11 @@ final class GapSender {
     }
 
     /** Call it at most once. */
-    Result sendGaps(SortedEvents history, ReplayCluster cluster) throws IOException {
+    Result sendGaps(SortedEvents history, ReplayCluster cluster, BatchFilter filter) throws IOException {
         ListMultimap<Integer, Transfer> transfersByStripe = ArrayListMultimap.create();
         for (Gap gap : listGaps()) {
-            var sender =
-                    new StripeSender(cluster, history.getSchema(), identity, gap.name(), offsets.getOffset(gap.name()));
+            var sender = new StripeSender(
+                    cluster, history.getSchema(), filter, identity, gap.name(), offsets.getOffset(gap.name()));
             if (gap.isEmpty()) {
                 sender.sendEntries(List.of(), gap.stored().endOffset());
             } else if (!needsPermission(gap)) {
@@ -63,7 +63,7 @@ final class GapSender {
         if (!transfersByStripe.isEmpty()) {
             history.forEachRow("Sending lost events", row -> addRow(row, transfersByStripe));
         }
-        var result = new Result(0, 0);
+        var result = Result.EMPTY;
         for (Transfer transfer : transfersByStripe.values()) {
             sendEntries(transfer, transfer.gap().stored().endOffset());
             result = result.addCounts(transfer.sender().getResult());

@@ -1,8 +1,9 @@
 package dev.tuvalu.replay;
 
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.TuvaluException;
-import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.dataset.Event;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.replay.ReplayCluster.Acknowledgement;
@@ -34,17 +35,25 @@ final class StripeSender {
 
     private final ReplayCluster cluster;
     private final EventSchema schema;
+    private final BatchFilter filter;
     private final ReplayIdentity identity;
     private final String sourceName;
     private final BlockingQueue<Window> queue = new ArrayBlockingQueue<>(MAX_QUEUED_WINDOWS);
     private volatile long sourceOffset;
     private long savedCount;
     private long resentCount;
+    private long droppedCount;
 
     StripeSender(
-            ReplayCluster cluster, EventSchema schema, ReplayIdentity identity, String sourceName, long sourceOffset) {
+            ReplayCluster cluster,
+            EventSchema schema,
+            BatchFilter filter,
+            ReplayIdentity identity,
+            String sourceName,
+            long sourceOffset) {
         this.cluster = cluster;
         this.schema = schema;
+        this.filter = filter;
         this.identity = identity;
         this.sourceName = sourceName;
         this.sourceOffset = sourceOffset;
@@ -76,7 +85,7 @@ final class StripeSender {
     }
 
     FileReplayer.Result getResult() {
-        return new FileReplayer.Result(savedCount, resentCount);
+        return new FileReplayer.Result(savedCount, resentCount, droppedCount);
     }
 
     /** Advances the source to {@code endOffset}, with those of {@code entries} that it has not passed. */
@@ -93,26 +102,34 @@ final class StripeSender {
         }
     }
 
+    /** Leaves the source's offset unchanged if the batch is fenced. */
     private void sendBatch(List<Entry> entries, long endOffset) throws IOException {
+        SendEventsRequest.Builder request =
+                filter.encodeRetainedEvents(entries.stream().map(Entry::event).toList());
+        request.getSourceBuilder()
+                .setName(sourceName)
+                .setStartOffset(sourceOffset)
+                .setEndOffset(endOffset)
+                .setEpoch(identity.orderChecksum());
+        SendEventsRequest batch = request.build();
         Acknowledgement acknowledgement;
         try {
-            acknowledgement = cluster.sendBatch(EventEncoder.encodeEvents(
-                            schema, entries.stream().map(Entry::event).toList())
-                    .setSource(SourceRange.newBuilder()
-                            .setName(sourceName)
-                            .setStartOffset(sourceOffset)
-                            .setEndOffset(endOffset)
-                            .setEpoch(identity.orderChecksum()))
-                    .build());
+            acknowledgement = cluster.sendBatch(batch);
         } catch (TuvaluException error) {
             if (error.getCode() == ErrorCode.INVALID_ARGUMENT && isRewound()) {
                 throw ReplayOffsets.createRewindError();
             }
             throw error;
         }
+        if (acknowledgement.delivery() == Delivery.FENCED) {
+            filter.discardDeletions(batch.getSource().getObservedToken());
+            return;
+        }
         if (acknowledgement.delivery() != Delivery.DUPLICATE && acknowledgement.sourceOffset() == endOffset) {
-            savedCount += entries.size();
-            resentCount += acknowledgement.delivery() == Delivery.RESENT ? entries.size() : 0;
+            int eventCount = EventOutcomes.countEvents(batch);
+            savedCount += eventCount;
+            resentCount += acknowledgement.delivery() == Delivery.RESENT ? eventCount : 0;
+            droppedCount += entries.size() - eventCount;
         }
         sourceOffset = acknowledgement.sourceOffset();
     }

@@ -8,6 +8,7 @@ import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.core.data.DeletionSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -29,6 +30,15 @@ final class FakeCluster implements ReplayCluster {
 
     int sourceLimit = Integer.MAX_VALUE;
     boolean losesResponses;
+
+    /** A batch is fenced unless it has observed the latest timestamp of this set. */
+    volatile DeletionSet deletions = DeletionSet.EMPTY;
+
+    @Override
+    public ObservedDeletions readDeletions() {
+        DeletionSet current = deletions;
+        return new ObservedDeletions(current, Long.toString(current.getLatestTimestamp()));
+    }
 
     @Override
     public synchronized SourceList listSources() {
@@ -79,6 +89,10 @@ final class FakeCluster implements ReplayCluster {
         }
         if (range.getStartOffset() > offset) {
             throw new TuvaluException(ErrorCode.INVALID_ARGUMENT, "gap");
+        }
+        if (!range.getObservedToken().isEmpty()
+                && !range.getObservedToken().equals(readDeletions().token())) {
+            return new Acknowledgement(Delivery.FENCED, 0);
         }
         if (!sources.containsKey(range.getName()) && sources.size() >= sourceLimit) {
             throw new TuvaluException(ErrorCode.TOO_LARGE, "limit of sources");

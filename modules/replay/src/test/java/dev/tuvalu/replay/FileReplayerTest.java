@@ -9,12 +9,19 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
+import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.api.EventOutcomes;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.DeletionRecord;
+import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
+import dev.tuvalu.core.data.DeletionSet;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.dataset.EventSchema;
 import dev.tuvalu.dataset.InputOptions;
 import dev.tuvalu.dataset.sort.SortedEvents;
@@ -67,6 +74,7 @@ class FileReplayerTest {
     private int maxBatchEvents = 500;
     private String replayId = "";
     private boolean allowsLostOffsets;
+    private boolean allowsUnrecordedDeletions;
 
     @TempDir
     Path directory;
@@ -75,7 +83,7 @@ class FileReplayerTest {
     void countsEachEventOnceAfterInterruption() throws IOException {
         interruptReplay(1_000, REPEATED_EVENTS);
 
-        assertThat(replayTexts(REPEATED_EVENTS.replace("\n", "\r\n"))).isEqualTo(new Result(1_200, 0));
+        assertThat(replayTexts(REPEATED_EVENTS.replace("\n", "\r\n"))).isEqualTo(new Result(1_200, 0, 0));
         assertThat(cluster.listUsers()).hasSize(2_200);
     }
 
@@ -86,8 +94,8 @@ class FileReplayerTest {
         interruptReplay(savedCount, EVENTS);
         int remainingCount = EVENT_COUNT - cluster.listUsers().size();
 
-        assertThat(replayTexts(EVENTS)).isEqualTo(new Result(remainingCount, 0));
-        assertThat(replayTexts(EVENTS)).isEqualTo(new Result(0, 0));
+        assertThat(replayTexts(EVENTS)).isEqualTo(new Result(remainingCount, 0, 0));
+        assertThat(replayTexts(EVENTS)).isEqualTo(new Result(0, 0, 0));
         assertEachUserWasSavedOnce();
     }
 
@@ -212,7 +220,7 @@ class FileReplayerTest {
                     interruptReplay(200, text);
                 });
 
-        assertThat(replayTexts(text)).isEqualTo(new Result(300, 0));
+        assertThat(replayTexts(text)).isEqualTo(new Result(300, 0, 0));
         assertThat(cluster.listUsers()).isEqualTo(listUsersBelow(500));
     }
 
@@ -220,8 +228,8 @@ class FileReplayerTest {
     void countsAResentBatchAsADuplicateOnlyIfAnEarlierReplayHasSavedIt() throws IOException {
         cluster.losesResponses = true;
 
-        assertThat(replayTexts(REPEATED_EVENTS)).isEqualTo(new Result(2_200, 2_200));
-        assertThat(replayTexts(REPEATED_EVENTS)).isEqualTo(new Result(0, 0));
+        assertThat(replayTexts(REPEATED_EVENTS)).isEqualTo(new Result(2_200, 2_200, 0));
+        assertThat(replayTexts(REPEATED_EVENTS)).isEqualTo(new Result(0, 0, 0));
     }
 
     @Test
@@ -275,7 +283,7 @@ class FileReplayerTest {
 
     @Test
     void storesNoSourceForAnInputWithoutEvents() throws IOException {
-        assertThat(replayTexts("user,action\n")).isEqualTo(new Result(0, 0));
+        assertThat(replayTexts("user,action\n")).isEqualTo(new Result(0, 0, 0));
         assertThat(cluster.sources).isEmpty();
     }
 
@@ -410,9 +418,9 @@ class FileReplayerTest {
         assertThatIOException().isThrownBy(() -> replayTexts(text)).withMessageContainingAll("buy", "--skip-invalid");
         assertThat(cluster.listUsers()).hasSize(500);
         inputOptions = SKIP_INVALID;
-        assertThat(replayTexts(text)).isEqualTo(new Result(499, 0));
+        assertThat(replayTexts(text)).isEqualTo(new Result(499, 0, 0));
         actions = MORE_ACTIONS;
-        assertThat(replayTexts(text)).isEqualTo(new Result(0, 0));
+        assertThat(replayTexts(text)).isEqualTo(new Result(0, 0, 0));
         assertThat(cluster.listUsers()).doesNotHaveDuplicates().doesNotContain(507L);
     }
 
@@ -506,7 +514,7 @@ class FileReplayerTest {
         assertThatIOException().isThrownBy(() -> replayTexts(REPEATED_EVENTS)).withMessageContaining("moved back");
         cluster.beforeBatch = _ -> {};
 
-        assertThat(replayTexts(REPEATED_EVENTS)).isEqualTo(new Result(1_700, 0));
+        assertThat(replayTexts(REPEATED_EVENTS)).isEqualTo(new Result(1_700, 0, 0));
     }
 
     @Test
@@ -573,7 +581,7 @@ class FileReplayerTest {
         cluster.loseBatches(0, 10, /* isUncertain= */ false);
         replayTexts(events);
 
-        assertThat(replayTexts(events)).isEqualTo(new Result(0, 0));
+        assertThat(replayTexts(events)).isEqualTo(new Result(0, 0, 0));
         assertEachUserWasSavedOnce();
     }
 
@@ -630,6 +638,74 @@ class FileReplayerTest {
         assertThat(Collections.frequency(cluster.listUsers(), 0L)).isEqualTo(1);
     }
 
+    @Test
+    void dropsOnlyTheEventsThatPrecedeTheDeletionOfTheirId() throws IOException {
+        deleteId("user", 1, START_MILLIS + 1);
+
+        Result result = replayTexts(formatRows("timestamp_ms,user,action", 4, row -> (START_MILLIS + row) + ",1,skip"));
+
+        assertThat(result).isEqualTo(new Result(2, 0, 2));
+        assertThat(replayTexts("user,action\n1,skip\n2,skip\n")).isEqualTo(new Result(1, 0, 1));
+        assertThat(cluster.listUsers()).containsExactly(1L, 1L, 2L);
+    }
+
+    @Test
+    void filtersABatchAgainAfterAConcurrentDeletion() throws IOException {
+        runBeforeFirstBatch(/* hasEvents= */ true, _ -> deleteId("user", 1, START_MILLIS));
+
+        assertThat(replayTexts("user,action\n1,skip\n2,skip\n")).isEqualTo(new Result(1, 0, 1));
+        assertThat(cluster.listUsers()).containsExactly(2L);
+    }
+
+    @Test
+    void dropsTheEventsOfADeletedIdFromAGap() throws IOException {
+        String text = formatRows("user,action", 1_000, user -> user + ",skip");
+        replayTexts(text);
+        cluster.loseBatches(0, 1, /* isUncertain= */ false);
+        deleteId("user", 1, START_MILLIS);
+
+        assertThat(replayTexts(text)).isEqualTo(new Result(499, 0, 1));
+        assertThat(cluster.listUsers()).hasSize(999).doesNotContain(1L);
+    }
+
+    @Test
+    void removesOnlyTheDeletedIdFromAList() throws IOException {
+        features = List.of("user", "clip", "history");
+        deleteId("clip", 7, START_MILLIS);
+
+        replayTexts("user,clip,history,action\n1,1,7,skip\n2,1,8,skip\n");
+
+        Column history = cluster.batches.getFirst().getColumns(2);
+        assertThat(history.getIdCountsList()).containsExactly(0, 1);
+        assertThat(history.getIdsList()).containsExactly(8L);
+    }
+
+    @Test
+    void sendsEventsThatAreOlderThanTheRecordOfDeletionsOnlyOnRequest() throws IOException {
+        String older = "timestamp_ms,user,action\n1650000000000,1,skip\n";
+        cluster.deletions = DeletionSet.fromRecord(DeletionRecord.newBuilder()
+                .setLatestTimestamp(START_MILLIS)
+                .setTruncatedTimestamp(START_MILLIS)
+                .build());
+
+        assertThatIOException()
+                .isThrownBy(() -> replayTexts(older))
+                .withMessageContaining("--allow-unrecorded-deletions");
+        replayTexts("timestamp_ms,user,action\n1650000000001,2,skip\n");
+        allowsUnrecordedDeletions = true;
+        replayTexts(older);
+
+        assertThat(cluster.listUsers()).containsExactly(2L, 1L);
+    }
+
+    private void deleteId(String feature, long id, long timestampMillis) {
+        Schema schema = Schema.fromConfig(ConfigFactory.defaultReference());
+        var keys = RowKeys.newBuilder()
+                .setFeatures(ByteString.copyFrom(new byte[] {(byte) schema.findFeature(feature)}))
+                .addIds(id);
+        cluster.deletions = cluster.deletions.mergeWith(DeletionSet.fromKeys(schema, keys.build(), timestampMillis));
+    }
+
     private void runBeforeFirstBatch(boolean hasEvents, Consumer<SendEventsRequest> action) {
         cluster.beforeBatch = batch -> {
             if ((EventOutcomes.countEvents(batch) > 0) == hasEvents) {
@@ -657,7 +733,10 @@ class FileReplayerTest {
 
     private Result replayEvents(SortedEvents history) throws IOException {
         return FileReplayer.replayEvents(
-                history, new FileReplayer.Options(replayId, Double.POSITIVE_INFINITY, allowsLostOffsets), cluster);
+                history,
+                new FileReplayer.Options(
+                        replayId, Double.POSITIVE_INFINITY, allowsLostOffsets, allowsUnrecordedDeletions),
+                cluster);
     }
 
     private SortedEvents loadTexts(String... texts) throws IOException {
@@ -673,6 +752,8 @@ class FileReplayerTest {
                 TestSchemas.createSchema(features, actions).features().stream()
                         .map(feature -> feature.toBuilder()
                                 .setRequestSide(List.of("tab", "user").contains(feature.getName()))
+                                .setMaxIds(feature.getName().equals("history") ? 4 : 0)
+                                .setTable(feature.getName().equals("history") ? "clip" : "")
                                 .setOptional(feature.getName().equals(OPTIONAL_FEATURE))
                                 .setResponsive(feature.getName().equals(responsiveFeature))
                                 .build())

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore brings back no row that was deleted after its snapshot. */
 class DeletionRecordTest {
@@ -56,7 +55,6 @@ class DeletionRecordTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A replay ignores the record of deletions", withExceptions = AssertionError.class)
     void replayOfOlderEventsBringsBackNoDeletedUser() throws IOException {
         var fixture = new LifecycleFixture(directory);
         fixture.scenario.trainRange(1, 3);

@@ -112,6 +112,13 @@ final class LifecycleFixture {
             }
 
             @Override
+            public ObservedDeletions readDeletions() {
+                ClusterModel model = createModel();
+                String token = model.createBarrier();
+                return new ObservedDeletions(model.readLifecycle(token).collectDeletions(), token);
+            }
+
+            @Override
             public Acknowledgement sendBatch(SendEventsRequest batch) {
                 Optional<Long> offset = cluster.awaitResult(
                         cluster.getClient().sendSourceBatch(cluster.getNode("ingest-0"), batch), Scenario.TIMEOUT);
@@ -122,7 +129,11 @@ final class LifecycleFixture {
         try (SortedEvents events = SortedEvents.loadFiles(List.of(file), schema, InputOptions.DEFAULTS)) {
             FileReplayer.replayEvents(
                     events,
-                    new FileReplayer.Options("", Double.POSITIVE_INFINITY, /* allowsLostOffsets= */ false),
+                    new FileReplayer.Options(
+                            "",
+                            Double.POSITIVE_INFINITY,
+                            /* allowsLostOffsets= */ false,
+                            /* allowsUnrecordedDeletions= */ false),
                     replayCluster);
         }
     }
