@@ -1,6 +1,7 @@
 package dev.tuvalu.shard;
 
 import com.google.protobuf.ByteString;
+import dev.tuvalu.api.Token;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.table.ShardTable;
 import java.util.List;
@@ -23,4 +24,11 @@ public record ShardReadView(
         @Nullable ShardTable table,
         @Nullable DenseNetwork network,
         ByteString encodedNetwork,
-        boolean hasIncompleteRestore) {}
+        boolean hasIncompleteRestore) {
+    /** A running owner publishes a deferred network within this time, so an older view shows that it has failed to. */
+    private static final long MAX_DEFERRAL_NANOS = 1_000_000_000;
+
+    public boolean reflectsToken(Token token, long nowNanos) {
+        return token.isCoveredBy(nowNanos - publishedNanos <= MAX_DEFERRAL_NANOS ? tokenOffsets : watermarks);
+    }
+}

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeriodicDenseNetworkTest {
     private final Scenario scenario = Scenario.startBusy(new ClusterSpec(2, 4, 3, ClusterSpec.DEFAULT.overrides())
@@ -71,9 +70,6 @@ class PeriodicDenseNetworkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Deferred offsets count for tokens without a time limit",
-            withExceptions = AssertionError.class)
     void tokenIsNotReflectedOnceTheNetworkHasLackedItForOverASecond() {
         SimulatedNode replica = scenario.cluster.getNode("replica-0");
         Token token = Stream.generate(this::sendBatchToDenseShard)

@@ -117,7 +117,7 @@ public final class LocalRowReader {
                 continue;
             }
             long ageNanos = nowNanos - proof.ageProvedNanos();
-            boolean reflectsToken = read.getOptions().minToken().isCoveredBy(readView.tokenOffsets());
+            boolean reflectsToken = readView.reflectsToken(read.getOptions().minToken(), nowNanos);
             if (readView.table() == null) {
                 read.setNetwork(readView.network(), readView.encodedNetwork());
                 read.resolveShard(shard, readView.version(), ageNanos, reflectsToken);
@@ -270,7 +270,7 @@ public final class LocalRowReader {
                 continue;
             }
             long minVersion = read.getMinVersion(shard);
-            boolean reflectsToken = token.isCoveredBy(readView.tokenOffsets());
+            boolean reflectsToken = readView.reflectsToken(token, nowNanos);
             boolean hasMinVersion = readView.version() >= minVersion;
             boolean isEligible = (allowLag && hasMinVersion) || !isLagging(proofs.apply(shard), nowNanos);
             if ((reflectsToken && hasMinVersion) || !isEligible) {
@@ -278,7 +278,7 @@ public final class LocalRowReader {
             }
             Duration tokenWait = read.getRemainingWait(read.getOptions().maxWait(), nowNanos);
             if (!reflectsToken && tokenWait.isPositive()) {
-                return copy.awaitReadView(next -> token.isCoveredBy(next.tokenOffsets()), tokenWait);
+                return copy.awaitReadView(next -> next.reflectsToken(token, context.getNanos()), tokenWait);
             }
             Duration versionWait = read.getRemainingWait(MAX_VERSION_WAIT, nowNanos);
             if (!hasMinVersion && versionWait.isPositive()) {
