@@ -56,6 +56,7 @@ final class S3Draft implements SnapshotStore.Draft {
     private final AtomicInteger spoolCount = new AtomicInteger();
     private final Thread shutdownHook = new Thread(this::removeFilesAtExit, "shutdown");
     private volatile boolean isInterrupted;
+    private boolean isCommitted;
 
     private S3Draft(S3Store store) {
         this.store = store;
@@ -106,9 +107,12 @@ final class S3Draft implements SnapshotStore.Draft {
     @Override
     public synchronized void commitSnapshot(byte[] checksums) throws IOException {
         if (isLatestWriter()) {
+            // The SDK repeats the creation of an upload whose response was lost, which leaves the first one open.
+            abortUploads();
             writeFile(SnapshotStore.CHECKSUM_FILE, output -> output.write(checksums));
             if (isLatestWriter()) {
                 deleteFile(SnapshotStore.PARTIAL_MARKER_FILE);
+                isCommitted = true;
                 return;
             }
             deleteFile(SnapshotStore.CHECKSUM_FILE);
@@ -137,12 +141,21 @@ final class S3Draft implements SnapshotStore.Draft {
     }
 
     private synchronized void removeUncommittedFiles() throws IOException {
-        if (isLatestWriter() && !listFiles().contains(SnapshotStore.CHECKSUM_FILE)) {
+        if (!isCommitted && isLatestWriter() && !listFiles().contains(SnapshotStore.CHECKSUM_FILE)) {
             removeFiles();
         }
     }
 
     private void removeFiles() throws IOException {
+        abortUploads();
+        for (String name : listFiles()) {
+            if (OWN_FILE.matcher(name).matches()) {
+                deleteFile(name);
+            }
+        }
+    }
+
+    private void abortUploads() throws IOException {
         List<MultipartUpload> uploads = store.callService(
                 "",
                 client -> client
@@ -154,11 +167,6 @@ final class S3Draft implements SnapshotStore.Draft {
         for (MultipartUpload upload : uploads) {
             if (OWN_FILE.matcher(getName(upload.key())).matches()) {
                 S3Upload.abortUpload(store, getName(upload.key()), upload.uploadId());
-            }
-        }
-        for (String name : listFiles()) {
-            if (OWN_FILE.matcher(name).matches()) {
-                deleteFile(name);
             }
         }
     }

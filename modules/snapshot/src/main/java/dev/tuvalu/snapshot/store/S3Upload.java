@@ -1,6 +1,7 @@
 package dev.tuvalu.snapshot.store;
 
 import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
+import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import java.io.IOException;
@@ -9,6 +10,8 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 
@@ -19,9 +22,13 @@ final class S3Upload extends OutputStream {
     /** S3 allows 10,000 parts, which then hold about 480 GiB. */
     private static final int PARTS_PER_DOUBLING = 2000;
 
+    private static final String WRITE_ID_KEY = "write-id";
+
     private final S3Store store;
     private final String name;
     private final List<CompletedPart> parts = new ArrayList<>();
+    private final Map<String, String> metadata =
+            Map.of(WRITE_ID_KEY, UUID.randomUUID().toString());
     private Arena arena = Arena.ofConfined();
     private ByteBuffer buffer = arena.allocate(MIN_PART_BYTES).asByteBuffer();
 
@@ -52,6 +59,36 @@ final class S3Upload extends OutputStream {
 
     /** Makes the object visible. */
     void finishUpload() throws IOException {
+        try {
+            createObject();
+        } catch (IOException error) {
+            // After a lost response, the service refuses the SDK's retry because of the first attempt's object.
+            if (!isOwnObjectStored(error)) {
+                throw error;
+            }
+        }
+        uploadId = "";
+    }
+
+    private boolean isOwnObjectStored(IOException writeError) {
+        try {
+            return store
+                    .callService(
+                            name,
+                            client -> client.headObject(
+                                    request -> request.bucket(store.getBucket()).key(store.getKey(name))))
+                    .metadata()
+                    .entrySet()
+                    .stream()
+                    .anyMatch(entry -> Ascii.equalsIgnoreCase(entry.getKey(), WRITE_ID_KEY)
+                            && metadata.containsValue(entry.getValue()));
+        } catch (IOException error) {
+            writeError.addSuppressed(error);
+            return false;
+        }
+    }
+
+    private void createObject() throws IOException {
         if (uploadId.isEmpty()) {
             buffer.flip();
             store.callService(
@@ -60,6 +97,7 @@ final class S3Upload extends OutputStream {
                             request -> request.bucket(store.getBucket())
                                     .key(store.getKey(name))
                                     .contentMD5(computeMd5())
+                                    .metadata(metadata)
                                     .ifNoneMatch("*"),
                             createBody()));
             return;
@@ -72,7 +110,6 @@ final class S3Upload extends OutputStream {
                         .uploadId(uploadId)
                         .multipartUpload(upload -> upload.parts(parts))
                         .ifNoneMatch("*")));
-        uploadId = "";
     }
 
     @Override
@@ -96,8 +133,9 @@ final class S3Upload extends OutputStream {
         if (uploadId.isEmpty()) {
             uploadId = store.callService(
                             name,
-                            client -> client.createMultipartUpload(
-                                    request -> request.bucket(store.getBucket()).key(store.getKey(name))))
+                            client -> client.createMultipartUpload(request -> request.bucket(store.getBucket())
+                                    .key(store.getKey(name))
+                                    .metadata(metadata)))
                     .uploadId();
         }
         int partNumber = parts.size() + 1;

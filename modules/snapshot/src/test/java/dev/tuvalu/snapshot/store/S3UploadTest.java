@@ -1,6 +1,7 @@
 package dev.tuvalu.snapshot.store;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
@@ -11,7 +12,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.SetSystemProperty;
 
 @SetSystemProperty(key = "aws.accessKeyId", value = "test")
@@ -21,10 +21,18 @@ class S3UploadTest {
     private boolean isStored;
 
     @Test
-    @ExpectedToFail(
-            value = "The retry's status 412 is attributed to another writer",
-            withExceptions = AssertionError.class)
-    void finishesAfterTheResponseToItsWriteIsLost() throws IOException {
+    void finishesAfterTheResponseToItsWriteIsLost() {
+        assertThatCode(this::uploadObject).doesNotThrowAnyException();
+    }
+
+    @Test
+    void failsIfAnotherUploadHasWrittenTheObject() throws IOException {
+        uploadObject();
+
+        assertThatIOException().isThrownBy(this::uploadObject).withMessageContaining("Another process has written");
+    }
+
+    private void uploadObject() throws IOException {
         HttpServer server = HttpServer.create(
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", this::handleRequest);
         server.start();
@@ -33,8 +41,7 @@ class S3UploadTest {
         try (var store = new S3Store("s3://bucket/snapshot", settings);
                 var upload = new S3Upload(store, "dense.bin")) {
             upload.write(1);
-
-            assertThatCode(upload::finishUpload).doesNotThrowAnyException();
+            upload.finishUpload();
         } finally {
             server.stop(0);
         }
