@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several clusters consume the topic "events", with the default dead-letter topic. Each record's user is its offset. */
 class SharedDeadLetterTopicTest {
@@ -381,6 +382,56 @@ class SharedDeadLetterTopicTest {
         produceEvents("like", 10);
         first.consumeTopic("events", "feed", "like");
         first.consumeTopic("events.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Cluster version 1 has no runs, so one floor covers a whole partition",
+            withExceptions = AssertionError.class)
+    void backfillAtClusterVersion1KeepsEveryDeadLetter() {
+        first.incarnation = new ClusterIncarnation("first", "1", 1);
+        produceEvents("like", LONG_RUN_RECORD_COUNT);
+        first.skipToOffset(100);
+        first.consumeTopic("events", "feed", "like");
+        first.consumeTopic("events.invalid", "retry");
+
+        first.setOffset(0);
+        first.consumeUntilOffset("events", "feed", 100, "like");
+        first.consumeTopic("events.invalid", "retry");
+
+        assertThat(first.trainedUsers.size()).isEqualTo(LONG_RUN_RECORD_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without tuvalu.checksum, a correction has the identity of its dead letter",
+            withExceptions = AssertionError.class)
+    void trainsACorrectionOfADeadLetterOfThePreviousRelease() {
+        produceEvents("lkie", 1);
+        first.consumeTopic("events", "feed");
+        ConsumerRecord<byte[], byte[]> deadLetter = getRecords("events.invalid").getFirst();
+        deadLetter.headers().remove(DeadLetterId.CHECKSUM_HEADER).remove(DeadLetterId.RUN_HEADER);
+        appendCorrection(deadLetter);
+
+        first.consumeTopic("events.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The removal deletes the spans that show the second read",
+            withExceptions = AssertionError.class)
+    void skipsAnObsoleteDeadLetterAfterARewindAndTheRemovalOfItsSource() {
+        produceEvents("like", 10);
+        first.consumeTopic("events", "feed", "like");
+        first.setOffset(0);
+        first.consumeTopic("events", "feed");
+        first.sources.clear();
+
+        first.consumeTopic("events.invalid", "feed");
 
         assertEachRecordIsTrainedOnce(first);
     }
