@@ -6,5 +6,7 @@
 - **Fix:** One constant now bounds both. A configuration whose network exceeds it is refused with the keys to lower, and `SendOperation` accepts any network within it.
   Sending the network in parts was rejected: a step has the whole network anyway, and the parts would have needed a new stored format.
 - **Limits:** An ingest node of the previous release still refuses such a message, so restore such a model after the last one is replaced.
+  A trainer needs heap for four copies of the network per worker, and for about twelve more during a restore. At 59 MiB, one trainer with four workers and 2 GiB ran out of heap in three of four restores.
+  Counting the network in the batches in flight changed nothing, because such a schema already has one per worker.
 - **Cost:** A call with the scope `admin` can have 60 MiB in place of 32.
 - **Tests:** `RestoreTest.restoresADenseNetworkThatExceedsOneMessage` and `ConfigurationTest.refusesADenseNetworkThatExceedsALogEntry`.

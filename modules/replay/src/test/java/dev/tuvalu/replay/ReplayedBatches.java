@@ -11,7 +11,8 @@ final class ReplayedBatches {
 
     static List<SendEventsRequest> listBatches(SortedEvents events) throws IOException {
         var cluster = new FakeCluster();
-        FileReplayer.replayEvents(events, new FileReplayer.Options("", Double.POSITIVE_INFINITY, false, false), cluster);
+        FileReplayer.replayEvents(
+                events, new FileReplayer.Options("", Double.POSITIVE_INFINITY, false, false), cluster);
         return cluster.batches;
     }
 }
