@@ -97,7 +97,7 @@ public final class RowReader {
         RowStore store = table.getStore();
         int feature = keys.getFeature(index);
         long id = keys.getId(index);
-        long row = store.findRowConcurrently(keys.getHash(index), feature, id);
+        long row = store.getAddress(store.findPositionConcurrently(keys.getHash(index), feature, id));
         copyRow(store.getFormat(), row, rows, index, /* withEventCounts= */ false);
         VarHandle.loadLoadFence();
         if (row == RowFormat.ABSENT_ROW && table.findUnchangedSince(keys.getHash(index), Long.MAX_VALUE) <= version) {
@@ -178,7 +178,8 @@ public final class RowReader {
             return view.version();
         }
         listShardKeys(shard);
-        if (view != null && undoSortedUpdates(view, rows, withEventCounts)) {
+        // While only weights change, the first pass has found the right positions.
+        if (view != null && hasOnlyUpdates(view) && undoChanges(view, keys, rows, withEventCounts)) {
             return view.version();
         }
         for (int attempt = 0; ; attempt++) {
@@ -197,6 +198,11 @@ public final class RowReader {
         }
     }
 
+    private static boolean hasOnlyUpdates(ReadView view) {
+        long end = view.undoLog().getEndSequence();
+        return view.undoLog().findSortedEnd(view.startSequence(), end) == end;
+    }
+
     private void listShardKeys(int shard) {
         shardKeys.clear();
         for (int index = 0; index < keyShards.getSize(); index++) {
@@ -204,31 +210,10 @@ public final class RowReader {
                 shardKeys.addValue(index);
             }
         }
-    }
-
-    /** Restores the rows that one step has updated after the read view; returns false after any other change, or if the log no longer has their values. */
-    private boolean undoSortedUpdates(ReadView view, RowBatch rows, boolean withEventCounts) {
-        UndoLog log = view.undoLog();
-        long start = view.startSequence();
-        long end = log.getEndSequence();
-        // While only weights change, the first pass has found the right positions.
-        if (!log.hasOnlySortedUpdates(start) || !log.retainsEntries(start)) {
-            return false;
-        }
-        int count = shardKeys.getSize();
-        int[] positions = shardPositions.resetValues(count);
-        int[] offsets = entryOffsets.resetValues(count);
-        for (int entry = 0; entry < count; entry++) {
+        int[] positions = shardPositions.resetValues(shardKeys.getSize());
+        for (int entry = 0; entry < shardKeys.getSize(); entry++) {
             positions[entry] = keyPositions.getValue(shardKeys.getValue(entry));
         }
-        log.findUpdates(start, (int) (end - start), positions, offsets, count);
-        for (int entry = 0; entry < count; entry++) {
-            if (offsets[entry] != UndoLog.NO_ENTRY) {
-                log.restoreRow(start + offsets[entry], rows, shardKeys.getValue(entry), withEventCounts);
-            }
-        }
-        VarHandle.loadLoadFence();
-        return log.retainsEntries(start);
     }
 
     /** Chains the shard's keys by ID. A batch may repeat a key. */
@@ -247,12 +232,12 @@ public final class RowReader {
     }
 
     private void rereadRows(RowStore store, KeyBatch keys, RowBatch rows, boolean withEventCounts) {
+        int[] positions = shardPositions.resetValues(shardKeys.getSize());
         for (int entry = 0; entry < shardKeys.getSize(); entry++) {
             int index = shardKeys.getValue(entry);
-            int feature = keys.getFeature(index);
-            long id = keys.getId(index);
-            long row = store.findRowConcurrently(keys.getHash(index), feature, id);
-            copyRow(store.getFormat(), row, rows, index, withEventCounts);
+            positions[entry] =
+                    store.findPositionConcurrently(keys.getHash(index), keys.getFeature(index), keys.getId(index));
+            copyRow(store.getFormat(), store.getAddress(positions[entry]), rows, index, withEventCounts);
         }
     }
 
@@ -265,22 +250,45 @@ public final class RowReader {
         if (!log.retainsEntries(start)) {
             return false;
         }
-        if (end == start) {
-            return true;
-        }
-        chainShardKeys(keys);
+        long sortedEnd = log.findSortedEnd(start, end);
         // Newest first, so that a key's oldest entry is the one that remains.
+        if (sortedEnd < end && undoByKey(log, sortedEnd, end, keys, rows, withEventCounts)) {
+            // That key may have left the position of its update.
+            undoByKey(log, start, sortedEnd, keys, rows, withEventCounts);
+        } else if (start < sortedEnd) {
+            undoByPosition(log, start, sortedEnd, rows, withEventCounts);
+        }
+        VarHandle.loadLoadFence();
+        return log.retainsEntries(start);
+    }
+
+    /** Scans the entries from {@code start} to {@code end}, and returns whether any has one of the shard's keys. */
+    private boolean undoByKey(
+            UndoLog log, long start, long end, KeyBatch keys, RowBatch rows, boolean withEventCounts) {
+        chainShardKeys(keys);
+        boolean hasMatch = false;
         for (int offset = (int) (end - start) - 1; offset >= 0; offset--) {
             long id = log.getId(start + offset);
             for (int entry = chainHeads[selectChain(id)]; entry != NO_KEY; entry = chainLinks.getValue(entry)) {
                 int index = shardKeys.getValue(entry);
                 if (keys.getId(index) == id && keys.getFeature(index) == log.getFeature(start + offset)) {
                     log.restoreRow(start + offset, rows, index, withEventCounts);
+                    hasMatch = true;
                 }
             }
         }
-        VarHandle.loadLoadFence();
-        return log.retainsEntries(start);
+        return hasMatch;
+    }
+
+    /** Searches the sorted updates from {@code start} to {@code end}. */
+    private void undoByPosition(UndoLog log, long start, long end, RowBatch rows, boolean withEventCounts) {
+        int[] offsets = entryOffsets.resetValues(shardKeys.getSize());
+        log.findUpdates(start, (int) (end - start), shardPositions, offsets);
+        for (int entry = 0; entry < shardKeys.getSize(); entry++) {
+            if (offsets[entry] != UndoLog.NO_ENTRY) {
+                log.restoreRow(start + offsets[entry], rows, shardKeys.getValue(entry), withEventCounts);
+            }
+        }
     }
 
     private int selectChain(long id) {

@@ -1,6 +1,7 @@
 package dev.tuvalu.table;
 
 import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.table.memory.IntList;
 import dev.tuvalu.table.memory.RowFormat;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -35,8 +36,9 @@ public final class UndoLog {
     /** The end of the entries that are being written, which overwrite the oldest ones. */
     private final AtomicLong reservedSequence = new AtomicLong();
 
-    /** The entries from this sequence on are updates of the latest step. */
+    // The range of the latest step's updates. Its end is Long.MAX_VALUE until that step inserts or removes rows.
     private final AtomicLong sortedStartSequence = new AtomicLong();
+    private final AtomicLong sortedEndSequence = new AtomicLong(Long.MAX_VALUE);
 
     private volatile boolean growthRequested;
 
@@ -82,35 +84,40 @@ public final class UndoLog {
     /** Must precede the entries of each step. */
     void startStep() {
         sortedStartSequence.setRelease(endSequence.getPlain());
+        sortedEndSequence.setRelease(Long.MAX_VALUE);
     }
 
     /** Must precede the entries of rows that are inserted or removed, which changes the index. */
     public void recordKeyChange() {
-        sortedStartSequence.setRelease(Long.MAX_VALUE);
+        sortedEndSequence.setRelease(Math.min(sortedEndSequence.getPlain(), endSequence.getPlain()));
     }
 
-    /** Returns whether all entries from {@code startSequence} on are updates of one step, which move no row. */
-    boolean hasOnlySortedUpdates(long startSequence) {
-        return sortedStartSequence.getAcquire() <= startSequence;
+    /** Returns the end of the sorted updates, which move no row, at the start of the published entries from {@code start} to {@code end}. */
+    long findSortedEnd(long start, long end) {
+        // The opposite order of startStep, so that a later step's end is never combined with an earlier step's start.
+        long sortedEnd = sortedEndSequence.getAcquire();
+        return sortedStartSequence.getAcquire() > start ? start : Math.clamp(sortedEnd, start, end);
     }
 
     /**
-     * Searches the {@code entryCount} sorted updates from {@code startSequence}, at least one, for each of the first {@code count}
+     * Searches the {@code entryCount} sorted updates from {@code startSequence}, at least one, for each of the
      * {@code rowPositions}. Writes each entry's offset from {@code startSequence}, or {@link #NO_ENTRY}, to {@code offsets}.
      */
-    void findUpdates(long startSequence, int entryCount, int[] rowPositions, int[] offsets, int count) {
+    void findUpdates(long startSequence, int entryCount, IntList rowPositions, int[] offsets) {
+        int count = rowPositions.getSize();
         int start = (int) startSequence;
         Arrays.fill(offsets, 0, count, 0);
         // All searches advance together and without branches, so that their cache misses overlap.
         for (int length = entryCount; length > 1; length -= length / 2) {
             int half = length / 2;
             for (int index = 0; index < count; index++) {
-                long difference = (long) rowPositions[index] - positions[(start + offsets[index] + half) & mask];
+                long difference =
+                        (long) rowPositions.getValue(index) - positions[(start + offsets[index] + half) & mask];
                 offsets[index] += half & ~(int) (difference >> 63);
             }
         }
         for (int index = 0; index < count; index++) {
-            if (positions[(start + offsets[index]) & mask] != rowPositions[index]) {
+            if (positions[(start + offsets[index]) & mask] != rowPositions.getValue(index)) {
                 offsets[index] = NO_ENTRY;
             }
         }

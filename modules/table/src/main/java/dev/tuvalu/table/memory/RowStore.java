@@ -123,15 +123,15 @@ public final class RowStore {
         return NO_POSITION;
     }
 
-    /** Returns the address of a key's row. Beside a running writer it is right unless the writer changes that key. */
-    public long findRowConcurrently(long hash, int feature, long id) {
+    /** Like {@link #findPosition}. Beside a running writer the result is right unless the writer changes that key. */
+    public int findPositionConcurrently(long hash, int feature, long id) {
         Segment segment = selectSegment(hash);
         while (true) {
             int reclaimCount = segment.getReclaimCount();
-            long row = getAddress(findPosition(hash, feature, id));
+            int position = findPosition(hash, feature, id);
             VarHandle.loadLoadFence();
             if (segment.getReclaimCount() == reclaimCount) {
-                return row;
+                return position;
             }
         }
     }
