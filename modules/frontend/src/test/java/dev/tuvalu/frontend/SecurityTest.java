@@ -12,12 +12,17 @@ import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.frontend.admission.AccessControl;
+import dev.tuvalu.frontend.http.MonitoringServer;
 import dev.tuvalu.testkit.TestCertificate;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -65,6 +70,26 @@ class SecurityTest {
                         .isInstanceOf(TuvaluException.class);
             }
             assertThatIOException().isThrownBy(() -> fixture.getPath("/readyz"));
+        }
+    }
+
+    @Test
+    void monitoringPortServesProbesOverTls() throws Exception {
+        try (var fixture = new ServerFixture(directory, createTlsConfig());
+                var server = MonitoringServer.start(
+                        new InetSocketAddress("127.0.0.1", 0),
+                        fixture.settings.security(),
+                        new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+                        () -> "")) {
+            TrustManagerFactory trust =
+                    fixture.settings.security().tls().orElseThrow().createTrustManagerFactory();
+            var sslContext = SSLContext.getInstance("TLS");
+            sslContext.init(null, trust.getTrustManagers(), null);
+            var request = HttpRequest.newBuilder(URI.create("https://localhost:" + server.getPort() + "/readyz"));
+            try (var http = HttpClient.newBuilder().sslContext(sslContext).build()) {
+                assertThat(http.send(request.build(), BodyHandlers.ofString()).body())
+                        .contains("ok");
+            }
         }
     }
 

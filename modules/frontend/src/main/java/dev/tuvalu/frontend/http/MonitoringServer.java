@@ -3,46 +3,42 @@ package dev.tuvalu.frontend.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import com.typesafe.config.ConfigException;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.security.SecuritySettings;
-import dev.tuvalu.core.security.TlsSettings;
 import dev.tuvalu.core.security.TokenScope;
 import dev.tuvalu.frontend.admission.AccessControl;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.security.GeneralSecurityException;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@code /healthz}, {@code /readyz} and {@code /metrics} on a node without a public listener, with the same responses and
- * access rules as that. It uses the JDK's server, which adds neither gRPC's threads nor its classes to those nodes.
+ * access rules as that. Its listener adds neither gRPC's threads nor its classes to those nodes.
  */
 public final class MonitoringServer implements AutoCloseable {
     private static final String JSON_CONTENT_TYPE = "application/json";
 
-    static {
-        // The JDK's server otherwise lets idle and slow clients hold any number of connections.
-        System.setProperty("jdk.httpserver.maxConnections", "256");
-        System.setProperty("sun.net.httpserver.maxReqTime", "10");
-        System.setProperty("sun.net.httpserver.maxRspTime", "30");
-    }
-
     private record Response(int status, String contentType, String body) {}
 
-    private final HttpServer server;
+    private final MonitoringListener listener;
+    private final boolean isLoopback;
     private final SecuritySettings security;
     private final PrometheusMeterRegistry metrics;
     private final Supplier<String> unreadyReason;
@@ -50,16 +46,18 @@ public final class MonitoringServer implements AutoCloseable {
     private @Nullable AccessControl access;
 
     private MonitoringServer(
-            HttpServer server,
+            InetSocketAddress address,
             SecuritySettings security,
             PrometheusMeterRegistry metrics,
             Supplier<String> unreadyReason,
-            ScheduledExecutorService timer) {
-        this.server = server;
+            ScheduledExecutorService timer)
+            throws IOException {
+        this.isLoopback = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
         this.security = security;
         this.metrics = metrics;
         this.unreadyReason = unreadyReason;
         this.timer = timer;
+        this.listener = new MonitoringListener(address, security.tls(), this::createHttpResponse);
     }
 
     /**
@@ -86,66 +84,41 @@ public final class MonitoringServer implements AutoCloseable {
             Supplier<String> unreadyReason,
             ScheduledExecutorService timer)
             throws IOException {
-        HttpServer server =
-                security.tls().isPresent() ? createTlsServer(security.tls().get()) : HttpServer.create();
-        try {
-            server.bind(address, /* backlog= */ 0);
-        } catch (IOException e) {
-            server.stop(0);
-            throw e;
-        }
-        var monitoring = new MonitoringServer(server, security, metrics, unreadyReason, timer);
-        server.setExecutor(Thread::startVirtualThread);
-        server.createContext("/", monitoring::handleExchange);
-        server.start();
+        var monitoring = new MonitoringServer(address, security, metrics, unreadyReason, timer);
         var _ = timer.scheduleWithFixedDelay(
                 monitoring::pollTokenFile, AccessControl.POLL_SECONDS, AccessControl.POLL_SECONDS, SECONDS);
         return monitoring;
     }
 
     public int getPort() {
-        return server.getAddress().getPort();
+        return listener.getPort();
     }
 
     @Override
     public void close() {
         timer.shutdown();
-        server.stop(0);
+        listener.close();
     }
 
-    private static HttpServer createTlsServer(TlsSettings tls) throws IOException {
-        try {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(tls.createKeyManagerFactory().getKeyManagers(), null, null);
-            HttpsServer server = HttpsServer.create();
-            server.setHttpsConfigurator(new HttpsConfigurator(context));
-            return server;
-        } catch (GeneralSecurityException e) {
-            throw new IllegalArgumentException("Cannot use security.tls.key_store=" + tls.keyStore(), e);
-        }
+    private FullHttpResponse createHttpResponse(HttpRequest request) {
+        Response response = createResponse(request);
+        var message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(response.status()),
+                Unpooled.wrappedBuffer(response.body().getBytes(UTF_8)));
+        message.headers().set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
+        HttpUtil.setContentLength(message, message.content().readableBytes());
+        return message;
     }
 
-    private void handleExchange(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            Response response = createResponse(exchange);
-            byte[] body = response.body().getBytes(UTF_8);
-            boolean isHead = exchange.getRequestMethod().equals("HEAD");
-            exchange.getResponseHeaders().set("Content-Type", response.contentType());
-            exchange.sendResponseHeaders(response.status(), isHead ? -1 : body.length);
-            if (!isHead) {
-                exchange.getResponseBody().write(body);
-            }
-        }
-    }
-
-    private Response createResponse(HttpExchange exchange) {
-        if (!Set.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
+    private Response createResponse(HttpRequest request) {
+        if (!Set.of("GET", "HEAD").contains(request.method().name())) {
             return createError(405, "INVALID_ARGUMENT", "Expected the method GET");
         }
-        return switch (exchange.getRequestURI().getPath()) {
+        return switch (new QueryStringDecoder(request.uri()).path()) {
             case "/healthz" -> createReadinessResponse("");
             case "/readyz" -> createReadinessResponse(unreadyReason.get());
-            case "/metrics" -> scrapeMetrics(exchange.getRequestHeaders().getFirst("Authorization"));
+            case "/metrics" -> scrapeMetrics(request.headers().get(HttpHeaderNames.AUTHORIZATION));
             default -> createError(404, "NOT_FOUND", "Expected one of the paths /healthz, /readyz and /metrics");
         };
     }
@@ -158,7 +131,7 @@ public final class MonitoringServer implements AutoCloseable {
 
     private Response scrapeMetrics(@Nullable String authorization) {
         try {
-            if (!server.getAddress().getAddress().isLoopbackAddress()) {
+            if (!isLoopback) {
                 checkToken(authorization);
             }
         } catch (TuvaluException e) {

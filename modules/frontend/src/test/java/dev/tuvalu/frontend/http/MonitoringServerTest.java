@@ -28,7 +28,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MonitoringServerTest {
     private static final String TOKEN = "a-token-of-sufficient-length";
@@ -92,11 +91,8 @@ class MonitoringServerTest {
         }
     }
 
-    /** The server closes an idle connection after 10 s, so the count is far above its limit of 256. */
+    /** The server closes an idle connection after 30 s, so the count is far above its limit of 256. */
     @Test
-    @ExpectedToFail(
-            value = "At its connection limit, the JDK's server closes the new connection instead of an idle one",
-            withExceptions = AssertionError.class)
     void idleConnectionsDoNotFailTheLivenessProbe() throws Exception {
         try (MonitoringServer server = startServer("127.0.0.1");
                 Closer idleSockets = Closer.create()) {
