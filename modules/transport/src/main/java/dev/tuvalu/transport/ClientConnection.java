@@ -4,7 +4,6 @@ import com.google.protobuf.MessageLite;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.StreamListener;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.List;
@@ -53,14 +52,6 @@ final class ClientConnection extends Connection {
         List<PendingCall<?>> calls = List.copyOf(pendingCalls.values());
         pendingCalls.clear();
         calls.forEach(call -> call.failAsUnavailable(reason));
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-        if (!streams.isEmpty()) {
-            Sockets.delayAcknowledgements(context.channel());
-        }
-        context.fireChannelReadComplete();
     }
 
     @Override

@@ -83,16 +83,6 @@ final class Sockets implements AutoCloseable {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    /**
-     * Linux acknowledges each message on a connection that sends no responses, which doubles the packets of a stream. It also restores that
-     * mode whenever its acknowledgement timer expires, so this must follow each read. See journal/replica-cpu.md.
-     */
-    static void delayAcknowledgements(Channel channel) {
-        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
-            socket.config().setTcpQuickAck(false);
-        }
-    }
-
     EventLoop selectLoop() {
         return loops.next();
     }
