@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param refusals the attempts that were refused as overloaded
  * @param worstWindow the 10 consecutive seconds with the highest p99
+ * @param worstSuccessWindow those with the highest p99 of the successful operations, which differ once errors make a p99 infinite
  */
 public record LatencySummary(
         @JsonUnwrapped Percentiles overall,
         long refusals,
         @JsonUnwrapped Outcomes outcomes,
         @JsonProperty("worst_10s_window") Window worstWindow,
+        @JsonProperty("worst_10s_success_window") Window worstSuccessWindow,
         List<Window> perSecond) {
     private static final int WINDOW_SECONDS = 10;
 
@@ -67,17 +70,23 @@ public record LatencySummary(
                                 generator.histograms().get(second)))
                         .toList()))
                 .toList();
-        Window worstWindow = listWindows(seconds, Math.min(WINDOW_SECONDS, secondCount)).stream()
-                .max(Comparator.comparing(window -> window.percentiles().p99(), Comparator.nullsFirst(Double::compare)))
-                .orElseThrow();
+        List<Window> windows = listWindows(seconds, Math.min(WINDOW_SECONDS, secondCount));
         Outcomes outcomes = Outcomes.mergeOutcomes(
                 series.stream().map(LatencySeries::outcomes).toList());
         return new LatencySummary(
                 Percentiles.fromHistogram(addHistograms(seconds)),
                 outcomes.countRefusals(),
                 outcomes,
-                worstWindow,
+                findWorstWindow(windows, Percentiles::p99),
+                findWorstWindow(windows, Percentiles::successP99),
                 listWindows(seconds, 1));
+    }
+
+    private static Window findWorstWindow(List<Window> windows, Function<Percentiles, @Nullable Double> getMillis) {
+        return windows.stream()
+                .max(Comparator.comparing(
+                        window -> getMillis.apply(window.percentiles()), Comparator.nullsFirst(Double::compare)))
+                .orElseThrow();
     }
 
     private static List<Window> listWindows(List<Histogram> seconds, int length) {

@@ -3,6 +3,7 @@ package dev.tuvalu.loadgen.report;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableMap;
+import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.loadgen.report.BenchReport.Figures;
 import dev.tuvalu.loadgen.report.LatencySummary.Percentiles;
 import dev.tuvalu.loadgen.report.ReplicaSummary.Replica;
@@ -51,6 +52,7 @@ public final class ReportPrinter {
         latencies.forEach((name, summary) -> printLatencies(name, summary, output));
         output.println();
         latencies.forEach((name, summary) -> printFailures(name, summary.outcomes(), output));
+        printAdmittedScores(figures.scoreMs(), output);
         printRouting(figures, output);
         printFanOut(figures.replicas(), output);
         output.printf(
@@ -90,6 +92,23 @@ public final class ReportPrinter {
                     "Errors of %s: %s; failed attempts: %s.%n",
                     name, outcomes.errorsByCode(), outcomes.failedAttemptsByCode());
         }
+    }
+
+    private static void printAdmittedScores(LatencySummary scores, PrintWriter output) {
+        Percentiles overall = scores.overall();
+        if (overall.errors() > 0) {
+            output.printf(
+                    "Scoring: %,d served, with a p99 of %s ms, and %s in the worst 10 s; %,d refused; %,d other errors.%n",
+                    overall.count() - overall.errors(),
+                    formatNumber(overall.successP99(), 1),
+                    formatNumber(scores.worstSuccessWindow().percentiles().successP99(), 1),
+                    countRefusedRequests(scores),
+                    overall.errors() - countRefusedRequests(scores));
+        }
+    }
+
+    private static long countRefusedRequests(LatencySummary scores) {
+        return scores.outcomes().errorsByCode().getOrDefault(ErrorCode.OVERLOADED.name(), 0L);
     }
 
     private static void printRouting(Figures figures, PrintWriter output) {

@@ -48,6 +48,19 @@ class LatencySummaryTest {
         assertThat(summary.perSecond().get(2).percentiles().max()).isNull();
     }
 
+    @Test
+    void findsTheWorstWindowOfTheSuccessesWhenEveryWindowHasErrors() {
+        for (long due = 0; due < 30 * SECOND; due += SECOND) {
+            first.recordFailure(due, ErrorCode.OVERLOADED.name());
+            first.recordSuccess(due, due + (due == 29 * SECOND ? 80 : 2) * MILLISECOND);
+        }
+
+        LatencySummary.Window window = mergeRecorders().worstSuccessWindow();
+
+        assertThat(window.second()).isEqualTo(20);
+        assertThat(window.percentiles().successP99()).isCloseTo(80, withinPercentage(1));
+    }
+
     private LatencySummary mergeRecorders() {
         return LatencySummary.mergeSeries(List.of(first.createSeries(), second.createSeries()));
     }
