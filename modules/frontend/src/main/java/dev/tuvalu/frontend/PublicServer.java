@@ -51,6 +51,10 @@ public final class PublicServer implements AutoCloseable {
     private static final int MIN_CLIENT_KEEPALIVE_SECONDS = 5;
 
     private final EventLoopGroup ioThreads;
+
+    /** Netty accepts one connection per round of a thread, so a busy I/O thread would leave new ones in the kernel for seconds. */
+    private final EventLoopGroup acceptorThread = createThreads(1, "tuvalu-api-acceptor");
+
     private final BulkExecutor bulkExecutor;
 
     /** Reads the token file and continues long waits, neither of which may delay an I/O thread. */
@@ -90,10 +94,7 @@ public final class PublicServer implements AutoCloseable {
                 new HttpDispatcher(routes, admission),
                 admission,
                 grpcServices.getMethodsByPath());
-        ioThreads = new MultiThreadIoEventLoopGroup(
-                settings.ioThreadCount(),
-                new DefaultThreadFactory("tuvalu-api", true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        ioThreads = createThreads(settings.ioThreadCount(), "tuvalu-api");
         if (ingest != null) {
             admission.staleConnections.detectPauses(ioThreads, ingest);
         }
@@ -141,9 +142,16 @@ public final class PublicServer implements AutoCloseable {
         stopThreads();
     }
 
+    private static EventLoopGroup createThreads(int threadCount, String name) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(name, true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
     private NettyServerBuilder configureTransport(NettyServerBuilder builder) {
         return builder.channelType(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-                .bossEventLoopGroup(ioThreads)
+                .bossEventLoopGroup(acceptorThread)
                 .workerEventLoopGroup(ioThreads)
                 .withOption(ChannelOption.SO_REUSEADDR, true)
                 .directExecutor()
@@ -161,6 +169,7 @@ public final class PublicServer implements AutoCloseable {
     private void stopThreads() {
         bulkExecutor.close();
         timer.shutdownNow();
+        acceptorThread.shutdownGracefully(0, SHUTDOWN_GRACE_SECONDS, SECONDS).awaitUninterruptibly();
         ioThreads.shutdownGracefully(0, SHUTDOWN_GRACE_SECONDS, SECONDS).awaitUninterruptibly();
     }
 }

@@ -25,6 +25,10 @@ public final class Admission {
 
     public final AccessControl access;
     public final BulkExecutor bulkExecutor;
+
+    /** The scoring calls that wait for {@link #bulkExecutor}. */
+    public final ScoringQueue bulkScoringQueue;
+
     public final UploadPool uploads;
     public final StaleConnections staleConnections = new StaleConnections();
 
@@ -45,6 +49,7 @@ public final class Admission {
             ErrorCode.OVERLOADED, "Too many requests are queued on this connection; use more connections or nodes");
 
     private final LongConsumer waitRecorder;
+    private final long maxQueuedBytesPerThread;
     private final FastThreadLocal<ThreadLoad> threadLoads = new FastThreadLocal<>();
 
     public Admission(
@@ -52,6 +57,8 @@ public final class Admission {
         this.waitRecorder = waitRecorder;
         this.access = access;
         this.bulkExecutor = bulkExecutor;
+        bulkScoringQueue = new ScoringQueue(waitRecorder);
+        maxQueuedBytesPerThread = settings.maxInFlightBytes() / 2 / settings.ioThreadCount();
         uploads = new UploadPool(settings.maxInFlightBytes());
         maxStreamCount = settings.maxInFlightBytes() / GrpcStreams.STREAM_BYTES;
         transferTimeout = settings.transferTimeout();
@@ -60,7 +67,7 @@ public final class Admission {
     /** Returns the state of {@code loop}, which must be the calling thread's. */
     public ThreadLoad getThreadLoad(EventExecutor loop) {
         if (!threadLoads.isSet()) {
-            threadLoads.set(new ThreadLoad(loop, waitRecorder));
+            threadLoads.set(new ThreadLoad(loop, new ScoringQueue(waitRecorder), maxQueuedBytesPerThread));
         }
         return threadLoads.get();
     }

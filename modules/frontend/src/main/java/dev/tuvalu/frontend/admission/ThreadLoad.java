@@ -5,13 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.tuvalu.api.RetryBudget;
 import dev.tuvalu.frontend.grpc.GrpcStreams;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The admission state of one I/O thread, to which it is confined.
  *
- * <p>Small requests run on that thread, so their queue is in the sockets, where no budget sees it. The thread reads
+ * <p>Scoring calls have a {@link ScoringScheduler}. Other small requests run as they are read, so their queue is in the sockets, where no budget sees it. The thread reads
  * every readable connection in one round, and the length of a round is therefore the time in that queue.
  */
 public final class ThreadLoad {
@@ -26,7 +25,8 @@ public final class ThreadLoad {
     private static final int HEADER_REFUSALS_PER_SECOND = 1000;
 
     private final EventExecutor loop;
-    private final LongConsumer waitRecorder;
+    private final ScoringScheduler scoringScheduler;
+    private final RefusalPacer scoringRefusals;
     private final LoadShedder shedder = new LoadShedder();
     private final RetryBudget headerRefusals =
             new RetryBudget(HEADER_REFUSALS_PER_SECOND, HEADER_REFUSALS_PER_SECOND, System::nanoTime);
@@ -37,14 +37,23 @@ public final class ThreadLoad {
     private @Nullable ConnectionGuard lastConnection;
     private boolean isRoundExceeded;
 
-    ThreadLoad(EventExecutor loop, LongConsumer waitRecorder) {
-        this.waitRecorder = waitRecorder;
+    ThreadLoad(EventExecutor loop, ScoringQueue scoringQueue, long maxQueuedBytes) {
+        scoringScheduler = new ScoringScheduler(loop, scoringQueue, maxQueuedBytes, System::nanoTime);
+        scoringRefusals = new RefusalPacer(loop, System::nanoTime);
         this.loop = loop;
     }
 
     /** Returns the budget of the refusals that precede their request's body, and are sent without a delay. */
     public RetryBudget getHeaderRefusals() {
         return headerRefusals;
+    }
+
+    public ScoringScheduler getScoringScheduler() {
+        return scoringScheduler;
+    }
+
+    public RefusalPacer getScoringRefusals() {
+        return scoringRefusals;
     }
 
     public RequestBody.Buffers getBodyBuffers() {
@@ -61,7 +70,6 @@ public final class ThreadLoad {
             lastConnection = connection;
             connectionCount++;
         }
-        waitRecorder.accept(nowNanos - roundStartNanos);
         isRoundExceeded = (connectionCount > MIN_ROUND_CONNECTIONS || requestCount > MIN_ROUND_REQUESTS)
                 && nowNanos - roundStartNanos > MAX_ROUND_NANOS;
         return !isRoundExceeded || !shedder.shouldRefuse(true, nowNanos);

@@ -23,6 +23,9 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
     /** A uint8 that is 1 for a compressed message, and the message's big-endian uint32 length. */
     static final int PREFIX_BYTES = Byte.BYTES + Integer.BYTES;
 
+    /** Two and a half batched requests of 200 candidates. */
+    private static final int BATCH_BYTES_PER_WEIGHT = 12 << 10;
+
     /** An operation with the type, the parser and the size limit of its request. */
     public record Method<Q extends Message, R extends Message>(
             Operation<Q, R> operation, Descriptor requestType, Parser<Q> parser, int maxMessageBytes) {
@@ -105,6 +108,13 @@ public final class GrpcCall<Q extends Message, R extends Message> extends Operat
     @Override
     public boolean refersToBody() {
         return method.isScoreBatch();
+    }
+
+    @Override
+    public int estimateWeight(ByteString completeBody) {
+        return method.isScoreBatch()
+                ? 1 + Math.min(completeBody.size(), BulkExecutor.MAX_INLINE_BATCH_BYTES) / BATCH_BYTES_PER_WEIGHT
+                : 1;
     }
 
     @Override

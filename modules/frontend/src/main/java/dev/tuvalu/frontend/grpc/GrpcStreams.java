@@ -137,11 +137,12 @@ public final class GrpcStreams extends Http2FrameListenerDecorator {
                     super.onHeadersRead(context, streamId, headers, dependency, weight, isExclusive, padding, false);
                 }
             };
-            if (shedder.isOverloaded()
-                    && !guard.isAnonymous()
-                    && method != null
-                    && method.operation().isSheddable()) {
+            boolean isSheddable =
+                    !guard.isAnonymous() && method != null && method.operation().isSheddable();
+            if (shedder.isOverloaded() && method != null && isSheddable) {
                 shedder.shedStream(streamId, method.operation(), starter);
+            } else if (method != null && isSheddable && shedder.isScoringQueueFull(method.operation())) {
+                shedder.shedScoringStream(streamId, method.operation());
             } else {
                 shedder.admitStream(streamId, starter);
             }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tuvalu.frontend.admission.Admission;
 import dev.tuvalu.frontend.admission.LoadShedder;
+import dev.tuvalu.frontend.admission.ThreadLoad;
 import dev.tuvalu.frontend.operation.Operation;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
@@ -25,7 +26,7 @@ import java.util.SequencedMap;
  * <p>While the connection sheds, new streams start without a flow control window, so only admitted ones can send their
  * message. An excess stream is refused at once, within the thread's budget. Beyond it, callers are retrying faster than
  * they can be refused, so the stream is parked. Parked streams are admitted as the backlog drains, the newest first,
- * because the oldest are about to time out.
+ * because the oldest are about to time out. A scoring stream is never parked, because it would be served too late: only its refusal is delayed.
  */
 public final class StreamShedder {
     /** Fixed, because requests inside the window queue in socket buffers, where the backlog does not include them. */
@@ -51,8 +52,10 @@ public final class StreamShedder {
     private final ChannelHandlerContext context;
     private final GrpcResponder responder;
     private final Admission admission;
+    private final ThreadLoad threadLoad;
     private final ConnectionBacklog backlog;
     private final Http2Headers refusalTrailers;
+    private final Http2Headers scoringRefusalTrailers;
     private final LoadShedder shedder = new LoadShedder();
     private final SequencedMap<Integer, ParkedStream> parkedStreams = new LinkedHashMap<>();
     private boolean isShedding;
@@ -70,6 +73,8 @@ public final class StreamShedder {
         this.responder = responder;
         this.admission = admission;
         this.backlog = backlog;
+        threadLoad = admission.getThreadLoad(context.executor());
+        scoringRefusalTrailers = GrpcResponder.createErrorHeaders(admission.threadOverload);
         refusalTrailers = GrpcResponder.createErrorHeaders(admission.backlogOverload);
     }
 
@@ -77,6 +82,12 @@ public final class StreamShedder {
     boolean isOverloaded() {
         long nowNanos = System.nanoTime();
         return shedder.shouldRefuse(backlog.isFull(nowNanos), nowNanos) || exceedsUploadLimit() || exceedsStreamLimit();
+    }
+
+    /** Returns whether a stream must go to {@link #shedScoringStream}. */
+    boolean isScoringQueueFull(Operation<?, ?> operation) {
+        return operation.isScoring()
+                && threadLoad.getScoringScheduler().getQueue().shouldRefuseArrival(System.nanoTime());
     }
 
     void admitStream(int streamId, Starter starter) throws Http2Exception {
@@ -88,26 +99,25 @@ public final class StreamShedder {
     }
 
     void shedStream(int streamId, Operation<?, ?> operation, Starter starter) throws Http2Exception {
-        lastShedNanos = System.nanoTime();
-        if (!isShedding) {
-            handler.connection().forEachActiveStream(stream -> {
-                if (stream.id() != streamId) {
-                    grantWindow(stream);
-                }
-                return true;
-            });
-            setShedding(true);
-            scheduleExpiry();
-        }
-        if (exceedsStreamLimit()
-                || admission
-                        .getThreadLoad(context.executor())
-                        .getHeaderRefusals()
-                        .tryAcquireAttempt()) {
+        startShedding(streamId);
+        if (exceedsStreamLimit()) {
+            refuseStream(streamId, operation);
+        } else if (operation.isScoring()) {
+            threadLoad.getScoringRefusals().sendRefusal(() -> refuseStream(streamId, operation));
+        } else if (threadLoad.getHeaderRefusals().tryAcquireAttempt()) {
             refuseStream(streamId, operation);
         } else {
             parkedStreams.put(streamId, new ParkedStream(operation, starter, lastShedNanos));
         }
+    }
+
+    /** An empty window costs each admitted call a round trip, so the connection sheds only once the refusals exceed their budget. */
+    void shedScoringStream(int streamId, Operation<?, ?> operation) throws Http2Exception {
+        if (threadLoad.getScoringRefusals().isDelaying()) {
+            startShedding(streamId);
+        }
+        operation.recordFailure(admission.threadOverload);
+        threadLoad.getScoringRefusals().sendRefusal(() -> responder.endStream(streamId, scoringRefusalTrailers));
     }
 
     /** Refuses a parked stream whose message is lost, because it was sent before the client saw the empty window. */
@@ -142,6 +152,20 @@ public final class StreamShedder {
                 scheduleFlush();
             }
         });
+    }
+
+    private void startShedding(int shedStreamId) throws Http2Exception {
+        lastShedNanos = System.nanoTime();
+        if (!isShedding) {
+            handler.connection().forEachActiveStream(stream -> {
+                if (stream.id() != shedStreamId) {
+                    grantWindow(stream);
+                }
+                return true;
+            });
+            setShedding(true);
+            scheduleExpiry();
+        }
     }
 
     private boolean exceedsUploadLimit() {

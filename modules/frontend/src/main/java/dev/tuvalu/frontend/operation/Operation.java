@@ -29,10 +29,17 @@ public final class Operation<Q, R> {
         long validateRequest(Q request, boolean isJson);
     }
 
+    /** Selects the queues that may refuse an operation's calls. */
+    enum Kind {
+        ADMIN,
+        DATA,
+        SCORING
+    }
+
     private final String name;
     private final TokenScope scope;
     private final ByteBudget budget;
-    private final boolean isSheddable;
+    private final Kind kind;
     private final Validator<Q> validator;
     private final BiFunction<Q, Reservation, CompletableFuture<R>> handler;
     private final Timer successTimer;
@@ -42,14 +49,14 @@ public final class Operation<Q, R> {
             String name,
             TokenScope scope,
             ByteBudget budget,
-            boolean isSheddable,
+            Kind kind,
             MeterRegistry metrics,
             Validator<Q> validator,
             BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
         this.name = name;
         this.scope = scope;
         this.budget = budget;
-        this.isSheddable = isSheddable;
+        this.kind = kind;
         this.validator = validator;
         this.handler = handler;
         successTimer = LatencyHistogram.buildTimer("tuvalu.api.request.duration")
@@ -72,7 +79,12 @@ public final class Operation<Q, R> {
 
     /** Returns whether a queue in front of the I/O thread refuses this operation's calls. */
     public boolean isSheddable() {
-        return isSheddable;
+        return kind != Kind.ADMIN;
+    }
+
+    /** Returns whether this operation's calls are admitted by their wait. */
+    public boolean isScoring() {
+        return kind == Kind.SCORING;
     }
 
     Reservation createReservation() {

@@ -11,6 +11,8 @@ import dev.tuvalu.frontend.admission.BulkExecutor;
 import dev.tuvalu.frontend.admission.ConnectionGuard;
 import dev.tuvalu.frontend.admission.RequestBody;
 import dev.tuvalu.frontend.admission.Reservation;
+import dev.tuvalu.frontend.admission.ScoringQueue;
+import dev.tuvalu.frontend.admission.ThreadLoad;
 import dev.tuvalu.frontend.admission.UploadPool;
 import io.netty.buffer.ByteBuf;
 import java.io.BufferedInputStream;
@@ -49,6 +51,7 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     private final Operation<Q, R> operation;
     private final Admission admission;
     private final ConnectionGuard connection;
+    private final ThreadLoad threadLoad;
     private final Reservation reservation;
     private final int maxInlineBytes;
     private final long startNanos = System.nanoTime();
@@ -61,7 +64,8 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     public OperationCall(
             Operation<Q, R> operation, Admission admission, ConnectionGuard connection, int maxInlineBytes) {
         this.maxInlineBytes = maxInlineBytes;
-        body = new RequestBody(admission.getThreadLoad(connection.getLoop()).getBodyBuffers(), maxInlineBytes);
+        threadLoad = admission.getThreadLoad(connection.getLoop());
+        body = new RequestBody(threadLoad.getBodyBuffers(), maxInlineBytes);
         this.operation = operation;
         this.admission = admission;
         this.connection = connection;
@@ -76,6 +80,11 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     /** Returns whether a decoded request may refer to its body. The body's memory is reused after the service's response, or else after decoding. */
     public boolean refersToBody() {
         return false;
+    }
+
+    /** See {@link ScoringQueue.Call#getWeight}. */
+    public int estimateWeight(ByteString completeBody) {
+        return 1;
     }
 
     /** See {@link #refersToBody}. */
@@ -190,16 +199,15 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     }
 
     private void startRequest() {
-        if (operation.isSheddable()
-                && !admission.getThreadLoad(connection.getLoop()).tryAdmitRequest(connection, System.nanoTime())) {
+        boolean isInline = body.getBytes().size() <= maxInlineBytes && !isCompressed(body.getBytes());
+        if (operation.isScoring()) {
+            enqueueScoringCall(isInline);
+            return;
+        }
+        if (operation.isSheddable() && !threadLoad.tryAdmitRequest(connection, System.nanoTime())) {
             throw admission.threadOverload;
         }
-        reservation.addBytes(Math.max(Reservation.MIN_BYTES, body.getBytes().size()));
-        boolean isInline = body.getBytes().size() <= maxInlineBytes && !isCompressed(body.getBytes());
-
-        ByteString completeBody = isInline ? body.getBytes() : body.detachBytes();
-        endUpload(State.RUNNING);
-        holderCount.incrementAndGet();
+        ByteString completeBody = takeBody(Reservation.MIN_BYTES, isInline);
         if (isInline) {
             executeRequest(completeBody);
         } else {
@@ -207,8 +215,45 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
         }
     }
 
+    private void enqueueScoringCall(boolean isInline) {
+        ScoringQueue queue = isInline ? threadLoad.getScoringScheduler().getQueue() : admission.bulkScoringQueue;
+        if (queue.shouldRefuseArrival(System.nanoTime())) {
+            endUpload(State.REFUSED);
+            refuseScoringCall();
+            return;
+        }
+        var call = new QueuedCall(takeBody(UPLOAD_OVERHEAD_BYTES, isInline));
+        if (isInline) {
+            threadLoad.getScoringScheduler().submitCall(call, startNanos);
+        } else {
+            // The upload of a large body is no wait for a thread.
+            queue.addCall(call, System.nanoTime());
+            admission.bulkExecutor.execute(() -> queue.processNextCall(System.nanoTime()));
+        }
+    }
+
+    /** Enters RUNNING with a charge of at least {@code minBytes}, or throws {@code OVERLOADED}. */
+    private ByteString takeBody(int minBytes, boolean isInline) {
+        reservation.addBytes(Math.max(minBytes, body.getBytes().size()));
+        ByteString completeBody = isInline ? body.getBytes() : body.detachBytes();
+        endUpload(State.RUNNING);
+        holderCount.incrementAndGet();
+        return completeBody;
+    }
+
+    /** Runs on the I/O thread. */
+    private void refuseScoringCall() {
+        body.clear();
+        reservation.releaseBytes();
+        TuvaluException error = operation.recordFailure(admission.threadOverload);
+        threadLoad.getScoringRefusals().sendRefusal(() -> sendError(error));
+    }
+
     private void executeRequest(ByteString completeBody) {
         try {
+            if (reservation.getReservedBytes() < Reservation.MIN_BYTES) {
+                reservation.addBytes(Reservation.MIN_BYTES - reservation.getReservedBytes());
+            }
             Q request = decodeRequest(completeBody);
             if (!refersToBody()) {
                 body.clear();
@@ -279,6 +324,38 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
     private void releaseHolder() {
         if (holderCount.decrementAndGet() == 0) {
             reservation.releaseBytes();
+        }
+    }
+
+    private final class QueuedCall implements ScoringQueue.Call {
+        private final ByteString completeBody;
+
+        QueuedCall(ByteString completeBody) {
+            this.completeBody = completeBody;
+        }
+
+        @Override
+        public int getWeight() {
+            return estimateWeight(completeBody);
+        }
+
+        @Override
+        public long getQueuedBytes() {
+            return Math.max(UPLOAD_OVERHEAD_BYTES, completeBody.size());
+        }
+
+        @Override
+        public void executeCall() {
+            executeRequest(completeBody);
+        }
+
+        @Override
+        public void refuseCall() {
+            if (connection.getLoop().inEventLoop()) {
+                refuseScoringCall();
+            } else {
+                connection.getLoop().execute(OperationCall.this::refuseScoringCall);
+            }
         }
     }
 }

@@ -172,9 +172,8 @@ public final class Operations {
                     return RequestMemory.estimateOperation(request);
                 },
                 (request, _) -> requireNonNull(services.ingest()).updateSources(request));
-        score = createDataOperation(
+        score = createScoringOperation(
                 "score",
-                TokenScope.READ,
                 (request, _) -> {
                     requireService(services.scoring(), "Score requests", "a replica");
                     validator.validateScore(request);
@@ -183,9 +182,8 @@ public final class Operations {
                 (request, reservation) ->
                         waits.scoreCandidates(requireNonNull(services.scoring()), request, reservation));
         int maxIdCount = RequestLimits.fromSchema(memory.schema()).maxIds();
-        scoreBatch = createDataOperation(
+        scoreBatch = createScoringOperation(
                 "score_batch",
-                TokenScope.READ,
                 (request, _) -> {
                     ScoreBatchHandler.validateBatch(request, maxIdCount);
                     return 0;
@@ -269,7 +267,12 @@ public final class Operations {
             TokenScope scope,
             Operation.Validator<Q> validator,
             BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
-        return new Operation<>(name, scope, dataBudget, true, metrics, validator, handler);
+        return new Operation<>(name, scope, dataBudget, Operation.Kind.DATA, metrics, validator, handler);
+    }
+
+    private <Q, R> Operation<Q, R> createScoringOperation(
+            String name, Operation.Validator<Q> validator, BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
+        return new Operation<>(name, TokenScope.READ, dataBudget, Operation.Kind.SCORING, metrics, validator, handler);
     }
 
     private <Q, R> Operation<Q, R> createAdminOperation(
@@ -279,7 +282,8 @@ public final class Operations {
 
     private <Q, R> Operation<Q, R> createAdminOperation(
             String name, TokenScope scope, BiFunction<Q, Reservation, CompletableFuture<R>> handler) {
-        return new Operation<>(name, scope, adminBudget, false, metrics, (_, _) -> ADMIN_RESPONSE_BYTES, handler);
+        return new Operation<>(
+                name, scope, adminBudget, Operation.Kind.ADMIN, metrics, (_, _) -> ADMIN_RESPONSE_BYTES, handler);
     }
 
     private static SnapshotPartRequest convertToPartRequest(ListDeletionsRequest request) {
