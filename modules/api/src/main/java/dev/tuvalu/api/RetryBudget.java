@@ -54,11 +54,17 @@ public final class RetryBudget {
     }
 
     /** Returns whether an attempt that counts {@code weight} times may start, and if so charges it. */
-    public synchronized boolean tryAcquireAttempt(int weight) {
+    public boolean tryAcquireAttempt(int weight) {
+        return tryAcquireAttempt(weight, 0);
+    }
+
+    /** The same for an attempt of a lower priority, which must leave {@code reservedAttempts} in the bucket. */
+    public synchronized boolean tryAcquireAttempt(int weight, int reservedAttempts) {
         long accruedCredits = (nanoClock.getAsLong() - refillNanos) / nanosPerCredit;
         refillNanos += accruedCredits * nanosPerCredit;
         addCredits(accruedCredits);
-        if (credits < (long) weight * CREDITS_PER_ATTEMPT || suspendedUntilNanos - nanoClock.getAsLong() > 0) {
+        if (credits < ((long) weight + reservedAttempts) * CREDITS_PER_ATTEMPT
+                || suspendedUntilNanos - nanoClock.getAsLong() > 0) {
             return false;
         }
         addCredits((long) -weight * CREDITS_PER_ATTEMPT);

@@ -23,6 +23,9 @@ record CallPolicy<R>(
     /** Covers the calls in flight to a node at the moment it pauses. */
     static final int MAX_RETRY_BURST = 1_000;
 
+    /** The part of the burst that a read cannot spend on an overloaded replica, so that hedges still avoid a paused one. */
+    static final int RESERVED_HEDGES = 200;
+
     static final int MIN_RETRIES_PER_SECOND = 10;
 
     static RetryBudget createBudget(ClientRuntime runtime) {
@@ -46,6 +49,11 @@ record CallPolicy<R>(
         default void recordResponse(Endpoint endpoint, R response, long latencyNanos) {}
 
         default void recordRefusal(Endpoint endpoint) {}
+
+        /** Returns whether a refused call that is {@code ageNanos} old may ask the budget for a retry on {@code endpoint}. */
+        default boolean tryAdmitRetry(Endpoint endpoint, long ageNanos) {
+            return true;
+        }
     }
 
     /** Returns a policy that does not adapt, and that retries an overload until the timeout. */

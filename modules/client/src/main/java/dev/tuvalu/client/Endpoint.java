@@ -20,6 +20,8 @@ final class Endpoint implements AutoCloseable {
     /** Most suspicions end with the late response, so a probe before this time would be wasted. */
     private static final long PROBE_DELAY_NANOS = MILLISECONDS.toNanos(40);
 
+    private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(1_000);
+
     private final NodeCalls client;
     private final ClientRuntime runtime;
     private final PeakLatency latency;
@@ -30,11 +32,13 @@ final class Endpoint implements AutoCloseable {
     private volatile boolean suspected;
     private volatile long suspectedSinceNanos;
     private volatile long lastResponseNanos;
+    private volatile long overloadEndNanos;
 
     Endpoint(ClientRuntime runtime, String url) {
         this.runtime = runtime;
         client = runtime.connectNode(url);
         lastResponseNanos = runtime.getNanos();
+        overloadEndNanos = lastResponseNanos;
         latency = new PeakLatency(lastResponseNanos);
         clock = new NodeClock(runtime);
     }
@@ -97,6 +101,15 @@ final class Endpoint implements AutoCloseable {
         if (lastResponseNanos - startNanos < 0) {
             markSuspected();
         }
+    }
+
+    void recordRefusal() {
+        overloadEndNanos = runtime.getNanos() + OVERLOAD_NANOS;
+    }
+
+    /** Returns whether the node has refused a read within the last second. */
+    boolean isOverloaded() {
+        return runtime.getNanos() - overloadEndNanos < 0;
     }
 
     long getNanosSinceResponse(long nowNanos) {

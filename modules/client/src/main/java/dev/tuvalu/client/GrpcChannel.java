@@ -11,6 +11,7 @@ import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.AdminGrpc;
 import dev.tuvalu.api.v1.ScoreBatchRequest;
+import dev.tuvalu.api.v1.ScoringGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
@@ -63,6 +64,8 @@ final class GrpcChannel implements AutoCloseable {
     private final CallLimiter dataCalls = new CallLimiter(System.nanoTime());
     private final CallLimiter adminCalls = new CallLimiter(System.nanoTime());
 
+    private final ScoringLimiter scoringCalls = new ScoringLimiter(System.nanoTime());
+
     /** Shared, so that refusing a call is cheap. */
     private final TuvaluException overloadError;
 
@@ -89,10 +92,15 @@ final class GrpcChannel implements AutoCloseable {
         if (!limiter.tryAddCall(weight, System.nanoTime())) {
             return CompletableFuture.failedFuture(overloadError);
         }
+        boolean isScoring = ScoringGrpc.SERVICE_NAME.equals(method.getServiceName());
+        if (isScoring && !scoringCalls.tryAddCall(weight, System.nanoTime())) {
+            limiter.removeCall(weight);
+            return CompletableFuture.failedFuture(overloadError);
+        }
         ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT);
         var headers = new Metadata();
         headers.put(AUTHORIZATION_KEY, authorization);
-        var listener = new ResponseListener<R>(limiter, weight);
+        var listener = new ResponseListener<R>(limiter, weight, isScoring);
         call.start(listener, headers);
         call.sendMessage(request);
         call.halfClose();
@@ -160,9 +168,11 @@ final class GrpcChannel implements AutoCloseable {
         private final CompletableFuture<R> result = new CompletableFuture<>();
         private final CallLimiter limiter;
         private final int weight;
+        private final boolean isScoring;
         private @Nullable R response;
 
-        ResponseListener(CallLimiter limiter, int weight) {
+        ResponseListener(CallLimiter limiter, int weight, boolean isScoring) {
+            this.isScoring = isScoring;
             this.limiter = limiter;
             this.weight = weight;
         }
@@ -175,12 +185,15 @@ final class GrpcChannel implements AutoCloseable {
         @Override
         public void onClose(Status status, Metadata trailers) {
             limiter.removeCall(weight);
+            if (isScoring) {
+                scoringCalls.removeCall(weight, status.getCode() == Status.Code.RESOURCE_EXHAUSTED, System.nanoTime());
+            }
             if (status.isOk() && response != null) {
                 result.complete(response);
                 return;
             }
             TuvaluException error = GrpcErrors.toTuvaluException(status, trailers);
-            if (error.getCode() == ErrorCode.OVERLOADED) {
+            if (error.getCode() == ErrorCode.OVERLOADED && !isScoring) {
                 limiter.recordRefusal(System.nanoTime());
             }
             if (!trailers.containsKey(GrpcErrors.ERROR_CODE_KEY)) {

@@ -24,11 +24,18 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
     /** A higher age scales the latency sample in proportion, which leaves a lagging replica the CPU to catch up. */
     private static final double MAX_NORMAL_AGE_MILLIS = 1_000;
 
+    /** A retry of an older call on an overloaded replica would probably end after the bound of 50 ms. */
+    static final long MAX_TIMELY_RETRY_AGE_NANOS = MILLISECONDS.toNanos(20);
+
+    /** Limits such late retries to one per 500 responses, after a burst. */
+    private static final int LATE_RETRY_WEIGHT = 50;
+
     private final Supplier<EndpointGroup> replicas;
     private final ToLongFunction<R> getAgeMillis;
     private final long timeoutNanos;
     private final HedgeDelay hedgeDelay;
     private final RetryBudget budget;
+    private final RetryBudget lateRetryBudget;
     private final ZoneSelector selector;
 
     /** The latency of a call that waits for a token says nothing about its replica's load, but a refusal does. */
@@ -47,6 +54,10 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
         this.replicas = replicas;
         selector = new ZoneSelector(settings.zone());
         budget = CallPolicy.createBudget(runtime);
+        lateRetryBudget = new RetryBudget(
+                CallPolicy.MAX_RETRY_BURST * LATE_RETRY_WEIGHT,
+                CallPolicy.MIN_RETRIES_PER_SECOND * LATE_RETRY_WEIGHT,
+                runtime::getNanos);
         this.getAgeMillis = getAgeMillis;
         timeoutNanos = settings.readTimeout().toNanos();
         hedgeDelay = new HedgeDelay(settings.minHedgeDelay().toNanos());
@@ -68,6 +79,7 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
 
     @Override
     public void recordResponse(Endpoint endpoint, R response, long latencyNanos) {
+        lateRetryBudget.recordCall();
         hedgeDelay.recordLatency(latencyNanos);
         endpoint.recordLatency(latencyNanos * Math.max(1, getAgeMillis.applyAsLong(response) / MAX_NORMAL_AGE_MILLIS));
     }
@@ -75,6 +87,14 @@ final class ReadRouter<R> implements CallPolicy.Feedback<R> {
     @Override
     public void recordRefusal(Endpoint endpoint) {
         endpoint.recordLatency(REFUSAL_LATENCY_NANOS);
+        endpoint.recordRefusal();
+    }
+
+    @Override
+    public boolean tryAdmitRetry(Endpoint endpoint, long ageNanos) {
+        return ageNanos <= MAX_TIMELY_RETRY_AGE_NANOS
+                || !endpoint.isOverloaded()
+                || lateRetryBudget.tryAcquireAttempt(LATE_RETRY_WEIGHT);
     }
 
     private @Nullable Endpoint selectReplica(@Nullable Endpoint previous, List<Endpoint> pendingEndpoints) {

@@ -106,7 +106,7 @@ final class RetryingCall<R> {
             setTimer(Math.min(delayNanos, MAX_BACKOFF.toNanos()));
             return null;
         }
-        if (!admitAttempt(isHedge)) {
+        if (!admitAttempt(endpoint, isHedge, elapsedNanos)) {
             setTimer(Math.min(delayNanos, MAX_BUDGET_WAIT_NANOS));
             return null;
         }
@@ -118,16 +118,21 @@ final class RetryingCall<R> {
     }
 
     /** Returns whether the budget allows an attempt. If not, a call that fails fast may throw its last error. */
-    private boolean admitAttempt(boolean isHedge) {
+    private boolean admitAttempt(Endpoint endpoint, boolean isHedge, long elapsedNanos) {
         boolean needsBudget =
                 isHedge || (lastError != null && (!policy.failsFast() || lastError.getCode() == ErrorCode.OVERLOADED));
-        if (needsBudget && !policy.budget().tryAcquireAttempt()) {
+        // A retry on an overloaded replica only displaces another call, so it has a low priority, and its success earns
+        // no refund.
+        boolean isDisplacing = !isHedge && endpoint.isOverloaded() && policy.failsFast();
+        if (needsBudget
+                && !((isHedge || policy.feedback().tryAdmitRetry(endpoint, elapsedNanos))
+                        && policy.budget().tryAcquireAttempt(1, isDisplacing ? CallPolicy.RESERVED_HEDGES : 0))) {
             if (policy.failsFast() && lastError != null && pendingEndpoints.isEmpty()) {
                 throw lastError;
             }
             return false;
         }
-        isChargedRetry = needsBudget && pendingEndpoints.isEmpty();
+        isChargedRetry = needsBudget && pendingEndpoints.isEmpty() && !isDisplacing;
         if (isHedge) {
             listener.recordHedge();
         }
