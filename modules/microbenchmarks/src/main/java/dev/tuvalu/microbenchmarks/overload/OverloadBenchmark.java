@@ -65,8 +65,22 @@ public final class OverloadBenchmark {
         double linkRate = Double.parseDouble(arguments[4]);
         Proxy proxy = linkRate == 0 ? Proxy.NO_PROXY : SlowLink.startLink(linkRate);
         List<String> urls = List.of(arguments[5].split(",", -1));
+        var attempt = connectClient(arguments[1], urls, proxy, apiToken, template);
+        List<ProcessHandle> processes = Stream.of(arguments[6].split(",", -1))
+                .map(pid -> ProcessHandle.of(Long.parseLong(pid)).orElseThrow())
+                .toList();
+        new OverloadBenchmark(attempt, !arguments[1].equals("java"), processes)
+                .runPhases(
+                        // Single events need many more calls in flight to saturate a node.
+                        template.eventCount() == 1 ? 1000 : 200, Integer.parseInt(arguments[3]));
+        System.exit(0);
+    }
+
+    /** Returns a function that makes one attempt with a batch ID, and reports whether it succeeded. */
+    static Function<String, CompletableFuture<Boolean>> connectClient(
+            String clientName, List<String> urls, Proxy proxy, String apiToken, CallTemplate template) {
         List<URI> nodes = urls.stream().map(URI::create).toList();
-        Function<String, CompletableFuture<Boolean>> attempt = switch (arguments[1]) {
+        return switch (clientName) {
             case "java" -> {
                 var client = TuvaluClient.connect(
                         urls, ClientSettings.newBuilder(apiToken).build());
@@ -90,16 +104,8 @@ public final class OverloadBenchmark {
                 yield batchId -> drawElement(clients).postBody(template.createJson(batchId));
             }
             default ->
-                throw new IllegalArgumentException("The client is " + arguments[1] + "; expected java, grpc or http");
+                throw new IllegalArgumentException("The client is " + clientName + "; expected java, grpc or http");
         };
-        List<ProcessHandle> processes = Stream.of(arguments[6].split(",", -1))
-                .map(pid -> ProcessHandle.of(Long.parseLong(pid)).orElseThrow())
-                .toList();
-        new OverloadBenchmark(attempt, !arguments[1].equals("java"), processes)
-                .runPhases(
-                        // Single events need many more calls in flight to saturate a node.
-                        template.eventCount() == 1 ? 1000 : 200, Integer.parseInt(arguments[3]));
-        System.exit(0);
     }
 
     private void runPhases(int concurrency, int maxPendingCount) {
