@@ -17,6 +17,7 @@ import dev.tuvalu.testkit.TestCertificate;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -77,7 +78,7 @@ class SecurityTest {
     void monitoringPortServesProbesOverTls() throws Exception {
         try (var fixture = new ServerFixture(directory, createTlsConfig());
                 var server = MonitoringServer.start(
-                        new InetSocketAddress("127.0.0.1", 0),
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         fixture.settings.security(),
                         new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
                         () -> "")) {
@@ -85,7 +86,7 @@ class SecurityTest {
                     fixture.settings.security().tls().orElseThrow().createTrustManagerFactory();
             var sslContext = SSLContext.getInstance("TLS");
             sslContext.init(null, trust.getTrustManagers(), null);
-            var request = HttpRequest.newBuilder(URI.create("https://localhost:" + server.getPort() + "/readyz"));
+            var request = HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + server.getPort() + "/readyz"));
             try (var http = HttpClient.newBuilder().sslContext(sslContext).build()) {
                 assertThat(http.send(request.build(), BodyHandlers.ofString()).body())
                         .contains("ok");
