@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 
 /** Writes one object that must not exist yet, in parts unless it is small. Closing it before its end aborts it. Confined to one thread. */
 final class S3Upload extends OutputStream {
@@ -72,14 +74,12 @@ final class S3Upload extends OutputStream {
 
     private boolean isOwnObjectStored(IOException writeError) {
         try {
-            return store
-                    .callService(
-                            name,
-                            client -> client.headObject(
-                                    request -> request.bucket(store.getBucket()).key(store.getKey(name))))
-                    .metadata()
-                    .entrySet()
-                    .stream()
+            ResponseInputStream<GetObjectResponse> object = store.callService(
+                    name,
+                    client -> client.getObject(
+                            request -> request.bucket(store.getBucket()).key(store.getKey(name))));
+            object.abort();
+            return object.response().metadata().entrySet().stream()
                     .anyMatch(entry -> Ascii.equalsIgnoreCase(entry.getKey(), WRITE_ID_KEY)
                             && metadata.containsValue(entry.getValue()));
         } catch (IOException error) {
