@@ -21,11 +21,13 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -248,12 +250,25 @@ final class GuardedQuorumPeer extends QuorumPeer {
         return znode == null ? MetadataStore.ABSENT_VERSION : znode.stat.getVersion();
     }
 
-    /** Returns the time of each other coordinator's last increment in this server's copy of the metadata, or 0. */
+    /**
+     * Returns the time of each other coordinator's last increment in this server's copy of the metadata, relative to the
+     * latest one. Transaction IDs order the increments. Their wall-clock times give only the distance, because a clock may
+     * have stepped back in between, and a peer that has not written since such a step is absent too.
+     */
     Map<Integer, Long> getPeerActivityMillis() {
-        return Maps.toMap(listPeerIds(), serverId -> {
-            DataNode znode = findCounter(serverId);
-            return znode == null ? 0 : znode.stat.getMtime();
+        Map<Integer, Stat> counters = Maps.toMap(listPeerIds(), serverId -> {
+            var stat = new Stat();
+            Optional.ofNullable(findCounter(serverId)).ifPresent(znode -> znode.copyStat(stat));
+            return stat;
         });
+        Stat latest = counters.values().stream()
+                .max(Comparator.comparingLong(Stat::getMzxid))
+                .orElseGet(Stat::new);
+        return Maps.transformValues(
+                counters,
+                stat -> stat.getMzxid() == latest.getMzxid()
+                        ? 0
+                        : -Math.max(1, Math.abs(latest.getMtime() - stat.getMtime())));
     }
 
     private List<Integer> listPeerIds() {

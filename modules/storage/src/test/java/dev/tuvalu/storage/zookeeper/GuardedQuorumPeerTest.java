@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GuardedQuorumPeerTest {
     @TempDir
@@ -78,9 +77,6 @@ class GuardedQuorumPeerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A peer's activity is the wall-clock time of its last write",
-            withExceptions = AssertionError.class)
     void runningPeerIsTheWitnessOfAStopAfterABackwardClockStep() throws Exception {
         assertThat(chooseWitnessesAfterFailure(Duration.ofMinutes(-10))).containsExactly("coordinator-1");
     }
