@@ -49,6 +49,8 @@ public final class BookKeeperConfigurations {
         client.setClientWriteBufferHighWaterMark(MAX_SEND_QUEUE_BYTES);
 
         client.setClientConnectTimeoutMillis(1_000);
+        // The kernel's retransmission interval grows to 120 s on a cut link, and would outlast the link's repair.
+        client.setTcpUserTimeoutMillis((int) TimeUnit.SECONDS.toMillis(REQUEST_TIMEOUT_SECONDS));
         client.setTimeoutMonitorIntervalSec(1);
         client.setAddEntryTimeout(REQUEST_TIMEOUT_SECONDS);
         client.setReadEntryTimeout(REQUEST_TIMEOUT_SECONDS);

@@ -9,13 +9,27 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BookKeeperConfigurationsTest {
+    @TempDir
+    private Path directory;
+
     @Test
-    void recoveryOnExternalBookiesReadsNoEntryBeforeItHasFoundThePreviousOne(@TempDir Path directory)
-            throws IOException {
+    void recoveryOnExternalBookiesReadsNoEntryBeforeItHasFoundThePreviousOne() throws IOException {
+        assertThat(createClientConfiguration().getRecoveryReadBatchSize()).isOne();
+    }
+
+    @Test
+    void connectionWithUnacknowledgedDataClosesWhenItsAppendsTimeOut() throws IOException {
+        ClientConfiguration client = createClientConfiguration();
+
+        assertThat(client.getInt("clientTcpUserTimeoutMillis", 0)).isEqualTo(1_000 * client.getAddEntryTimeout());
+    }
+
+    private ClientConfiguration createClientConfiguration() throws IOException {
         Path secretFile = directory.resolve("secret");
         SecretFiles.writePrivateFile(secretFile, "secret-of-this-test-cluster");
         var settings = StorageSettings.fromConfig(ConfigFactory.load(ConfigFactory.parseMap(Map.of(
@@ -23,8 +37,6 @@ class BookKeeperConfigurationsTest {
                 List.of("127.0.0.1:2181"),
                 "security.secret_file",
                 secretFile.toString()))));
-
-        assertThat(BookKeeperConfigurations.createClientConfiguration(settings).getRecoveryReadBatchSize())
-                .isOne();
+        return BookKeeperConfigurations.createClientConfiguration(settings);
     }
 }
