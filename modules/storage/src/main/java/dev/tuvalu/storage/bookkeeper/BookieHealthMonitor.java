@@ -83,7 +83,7 @@ final class BookieHealthMonitor implements AutoCloseable {
                 sendProbe(bookie);
             } else {
                 latencies.recordDelay(bookie, (double) (nowNanos - startNanos));
-                if (nowNanos - startNanos > STALL_NANOS) {
+                if (latencies.getStallNanos(bookie, startNanos, nowNanos) > STALL_NANOS) {
                     lastFailureNanos.put(bookie, nowNanos);
                     stalled.add(bookie);
                 }

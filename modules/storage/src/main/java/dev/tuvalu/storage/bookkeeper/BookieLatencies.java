@@ -42,6 +42,7 @@ final class BookieLatencies {
     private final Map<BookieId, LongSummaryStatistics> appends = new HashMap<>();
 
     private final Map<BookieId, Double> delayNanos = new HashMap<>();
+    private final Map<BookieId, Long> acknowledgedAtNanos = new HashMap<>();
     private final Multiset<BookieId> scores = HashMultiset.create();
     private boolean previousRoundHasAppends;
 
@@ -53,6 +54,7 @@ final class BookieLatencies {
         appends.forEach((bookie, times) ->
                 recordDelay(bookie, times.getCount() == 0 ? Double.POSITIVE_INFINITY : times.getAverage()));
         scores.retainAll(registered);
+        acknowledgedAtNanos.keySet().retainAll(registered);
         for (BookieId bookie : registered) {
             int score = scores.count(bookie);
             int nextScore =
@@ -72,6 +74,15 @@ final class BookieLatencies {
         return scores.isEmpty()
                 && delayNanos.keySet().stream().noneMatch(this::isOutlier)
                 && (appends.isEmpty() || !previousRoundHasAppends);
+    }
+
+    /**
+     * Returns for how long the bookie has responded to neither a pending probe nor an append. A probe queues behind the
+     * appends on its connection, so its age alone would blame the bookie for this client's backlog.
+     */
+    synchronized long getStallNanos(BookieId bookie, long probeStartNanos, long nowNanos) {
+        return Math.min(
+                nowNanos - probeStartNanos, nowNanos - acknowledgedAtNanos.getOrDefault(bookie, probeStartNanos));
     }
 
     /** Returns whether new ledgers and reads should avoid the bookie, which costs nothing. */
@@ -113,6 +124,10 @@ final class BookieLatencies {
         }
     }
 
+    private synchronized void recordAcknowledgement(BookieId bookie) {
+        acknowledgedAtNanos.put(bookie, System.nanoTime());
+    }
+
     private final class BookieStats extends NullStatsLogger {
         private final BookieId bookie;
 
@@ -129,13 +144,15 @@ final class BookieLatencies {
 
         @Override
         public OpStatsLogger getOpStatsLogger(String name) {
-            return name.equals(BookKeeperClientStats.CHANNEL_ADD_OP)
-                    ? observeCalls(
-                            OpStatsLogger.class,
-                            super.getOpStatsLogger(name),
-                            "register",
-                            arguments -> recordAppend(bookie, ((TimeUnit) arguments[1]).toNanos((Long) arguments[0])))
-                    : super.getOpStatsLogger(name);
+            if (!name.equals(BookKeeperClientStats.CHANNEL_ADD_OP)) {
+                return super.getOpStatsLogger(name);
+            }
+            OpStatsLogger timed = observeCalls(
+                    OpStatsLogger.class,
+                    super.getOpStatsLogger(name),
+                    "register",
+                    arguments -> recordAppend(bookie, ((TimeUnit) arguments[1]).toNanos((Long) arguments[0])));
+            return observeCalls(OpStatsLogger.class, timed, "registerSuccessful", _ -> recordAcknowledgement(bookie));
         }
     }
 

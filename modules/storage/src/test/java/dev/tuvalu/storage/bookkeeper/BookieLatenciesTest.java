@@ -79,17 +79,35 @@ class BookieLatenciesTest {
         assertThat(runForTwoSeconds(1, 20, 1)).isEmpty();
     }
 
+    @Test
+    void bookieThatAcknowledgesTheAppendsBeforeAProbeIsNotStalled() {
+        long appendNanos = System.nanoTime();
+        long probeAgeNanos = TimeUnit.SECONDS.toNanos(3);
+
+        runForTwoSeconds(3_000, NO_RESPONSE);
+        createStats(1).getOpStatsLogger(BookKeeperClientStats.CHANNEL_ADD_OP).registerFailedEvent(5, TimeUnit.SECONDS);
+
+        assertThat(latencies.getStallNanos(BOOKIES.get(0), appendNanos - probeAgeNanos, appendNanos))
+                .isNotPositive();
+        assertThat(latencies.getStallNanos(BOOKIES.get(1), appendNanos - probeAgeNanos, appendNanos))
+                .isEqualTo(probeAgeNanos);
+    }
+
+    private StatsLogger createStats(int bookieIndex) {
+        return latencies
+                .createStatsLogger()
+                .scope(BookKeeperClientStats.CHANNEL_SCOPE)
+                .scopeLabel(
+                        BookKeeperClientStats.BOOKIE_LABEL,
+                        BOOKIES.get(bookieIndex).getId());
+    }
+
     /** Appends to the first bookies with the given latencies, and probes all of them in 1 ms. */
     private List<BookieId> runForTwoSeconds(long... appendMillis) {
 
         for (int round = 0; round < 8; round++) {
             for (int index = 0; index < appendMillis.length; index++) {
-                StatsLogger stats = latencies
-                        .createStatsLogger()
-                        .scope(BookKeeperClientStats.CHANNEL_SCOPE)
-                        .scopeLabel(
-                                BookKeeperClientStats.BOOKIE_LABEL,
-                                BOOKIES.get(index).getId());
+                StatsLogger stats = createStats(index);
                 stats.getCounter(BookKeeperClientStats.ADD_OP_OUTSTANDING).inc();
                 if (appendMillis[index] != NO_RESPONSE) {
                     stats.getOpStatsLogger(BookKeeperClientStats.CHANNEL_ADD_OP)
