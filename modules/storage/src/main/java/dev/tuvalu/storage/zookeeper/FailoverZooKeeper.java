@@ -100,7 +100,8 @@ public final class FailoverZooKeeper extends ZooKeeperClient {
         session.set(null);
         DisposableSession winner;
         try {
-            winner = race.connectToAny(closed).orElseThrow(() -> new InterruptedIOException("The client is closed"));
+            winner = race.connectToAny(closed, () -> {})
+                    .orElseThrow(() -> new InterruptedIOException("The client is closed"));
         } catch (InterruptedException e) {
             throw new InterruptedIOException("The client is closed");
         }
@@ -143,10 +144,13 @@ public final class FailoverZooKeeper extends ZooKeeperClient {
         }
     }
 
-    /** Keeps {@code current} unless another session works before {@code cancellation} completes. */
+    /**
+     * Keeps {@code current} unless another session works, or most servers refuse one, before {@code cancellation} completes.
+     * No session outlasts an election, and calls that have left {@code current} by then can use the first new session.
+     */
     private void replaceSession(DisposableSession current, CompletableFuture<?> cancellation)
             throws InterruptedException {
-        var otherSession = race.connectToAny(cancellation);
+        var otherSession = race.connectToAny(cancellation, () -> expireSession(current));
         if (otherSession.isPresent()) {
             expireSession(current);
             otherSession.get().close();

@@ -1,11 +1,14 @@
 package dev.tuvalu.storage.zookeeper;
 
+import com.google.common.base.Stopwatch;
 import dev.tuvalu.api.Backoff;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -19,6 +22,10 @@ final class ParallelSessionConnector {
     private static final Logger LOGGER = LoggerFactory.getLogger(ParallelSessionConnector.class);
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(40);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(250);
+
+    /** A server refuses sessions during an election, and every failover waits for the first attempt after it. */
+    private static final Duration ELECTION_DURATION = Duration.ofSeconds(2);
+
     private static final Duration REFUSAL_RETRY_DELAY = Duration.ofSeconds(1);
 
     /** A slow server joins the race this late, so it wins only if the others are unusable. */
@@ -43,12 +50,23 @@ final class ParallelSessionConnector {
         return slowServers.contains(server);
     }
 
-    /** Blocks until a session works, or returns empty once {@code cancellation} completes. */
-    Optional<DisposableSession> connectToAny(CompletableFuture<?> cancellation) throws InterruptedException {
+    /**
+     * Blocks until a session works, or returns empty once {@code cancellation} completes. Runs {@code onMajorityRefused} at each
+     * refused connection once most servers have refused one, as they do during an election.
+     */
+    Optional<DisposableSession> connectToAny(CompletableFuture<?> cancellation, Runnable onMajorityRefused)
+            throws InterruptedException {
+        Set<String> refusingServers = ConcurrentHashMap.newKeySet();
+        Consumer<String> onRefusal = server -> {
+            refusingServers.add(server);
+            if (2 * refusingServers.size() > servers.size()) {
+                onMajorityRefused.run();
+            }
+        };
         CompletableFuture<Optional<DisposableSession>> winner = new CompletableFuture<>();
         var _ = winner.applyToEither(
                 cancellation.thenApply(_ -> Optional.<DisposableSession>empty()), winner::complete);
-        servers.forEach(server -> Thread.startVirtualThread(() -> connectUntilDecided(server, winner)));
+        servers.forEach(server -> Thread.startVirtualThread(() -> connectUntilDecided(server, winner, onRefusal)));
         try {
             return winner.get();
         } catch (ExecutionException e) {
@@ -58,11 +76,16 @@ final class ParallelSessionConnector {
         }
     }
 
-    private void connectUntilDecided(String server, CompletableFuture<Optional<DisposableSession>> winner) {
+    private void connectUntilDecided(
+            String server, CompletableFuture<Optional<DisposableSession>> winner, Consumer<String> onRefusal) {
         try {
             Thread.sleep(isSlow(server) ? SLOW_SERVER_DELAY : Duration.ZERO);
             var backoff = new Backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY, ThreadLocalRandom.current());
-            while (!winner.isDone() && !offerSession(server, winner)) {
+            Stopwatch timer = Stopwatch.createStarted();
+            while (!winner.isDone() && !offerSession(server, winner, onRefusal)) {
+                if (timer.elapsed().compareTo(ELECTION_DURATION) < 0) {
+                    backoff.reset();
+                }
                 Thread.sleep(backoff.nextDelay());
             }
         } catch (IOException | InterruptedException e) {
@@ -71,7 +94,8 @@ final class ParallelSessionConnector {
     }
 
     /** Returns whether {@code server} created a usable session. */
-    private boolean offerSession(String server, CompletableFuture<Optional<DisposableSession>> winner)
+    private boolean offerSession(
+            String server, CompletableFuture<Optional<DisposableSession>> winner, Consumer<String> onRefusal)
             throws IOException, InterruptedException {
         DisposableSession candidate = new DisposableSession(server);
         authenticator.accept(candidate);
@@ -86,6 +110,8 @@ final class ParallelSessionConnector {
                     || e.code() == KeeperException.Code.SESSIONCLOSEDREQUIRESASLAUTH) {
                 LOGGER.error("ZooKeeper at {} refused this node's credentials; check security.secret_file", server);
                 Thread.sleep(REFUSAL_RETRY_DELAY);
+            } else if (e.code() == KeeperException.Code.CONNECTIONLOSS && !winner.isDone()) {
+                onRefusal.accept(server);
             }
             candidate.close();
             return false;

@@ -85,6 +85,8 @@ final class ZooKeeperConfigurations {
     }
 
     private static void configureProcess() {
+        // A peer that has yet to notice the leader's loss ignores a vote, and the election waits for its repetition.
+        System.setProperty("zookeeper.fastleader.minNotificationInterval", "25");
         Map.of(
                         "authProvider.sasl",
                         SASLAuthenticationProvider.class.getName(),
