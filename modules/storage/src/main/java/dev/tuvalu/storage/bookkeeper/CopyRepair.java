@@ -2,7 +2,9 @@ package dev.tuvalu.storage.bookkeeper;
 
 import static dev.tuvalu.storage.common.BlockingCalls.await;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState;
@@ -10,7 +12,10 @@ import dev.tuvalu.storage.bookkeeper.LedgerProbe.ProbeResult;
 import dev.tuvalu.storage.disk.GuardedLedgerStorage;
 import dev.tuvalu.storage.disk.StoredEntries;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -193,17 +198,17 @@ final class CopyRepair {
         long ledgerId = metadata.getLedgerId();
         long copiedCount = 0;
         int failedCount = 0;
-        for (long entryId = 0; entryId <= lastEntryId && failedCount < MAX_FAILURES_PER_LEDGER; entryId++) {
-            if (isSelected.test(entryId) && !hasEntry(ledgerId, entryId, readsEntries)) {
-                try {
-                    long entryBytes = await(copier.newBatch(ledgerId, metadata).copyFromAvailable(entryId));
-                    byteRateLimiter.acquire(Math.toIntExact(entryBytes));
-                    copiedCount++;
-                } catch (BKException e) {
-                    LOGGER.warn("Cannot yet fetch entry {} of ledger {}: {}", entryId, ledgerId, e.getMessage());
-                    failedCount++;
+        var window = new CopyWindow();
+        for (long entryId = 0; entryId <= lastEntryId && failedCount < MAX_FAILURES_PER_LEDGER; ) {
+            List<Long> missingIds = new ArrayList<>();
+            for (; entryId <= lastEntryId && missingIds.size() < window.getEntryCount(); entryId++) {
+                if (isSelected.test(entryId) && !hasEntry(ledgerId, entryId, readsEntries)) {
+                    missingIds.add(entryId);
                 }
             }
+            int roundCount = missingIds.isEmpty() ? 0 : copyRound(metadata, missingIds, window);
+            copiedCount += roundCount;
+            failedCount += missingIds.size() - roundCount;
         }
         if (copiedCount > 0) {
             // EntryCopier bypasses the journal, so the entries are durable only after flush().
@@ -211,6 +216,29 @@ final class CopyRepair {
             LOGGER.info("Fetched {} missing entries of ledger {}", copiedCount, ledgerId);
         }
         return failedCount == 0;
+    }
+
+    /** Fetches the entries concurrently, and returns how many have arrived. */
+    private int copyRound(LedgerMetadata metadata, List<Long> entryIds, CopyWindow window) throws Exception {
+        Stopwatch timer = Stopwatch.createStarted();
+        EntryCopier.Batch batch = copier.newBatch(metadata.getLedgerId(), metadata);
+        var entryBytes = new LongSummaryStatistics();
+        for (var copy : Maps.toMap(entryIds, batch::copyFromAvailable).entrySet()) {
+            try {
+                entryBytes.accept(await(copy.getValue()));
+            } catch (BKException e) {
+                LOGGER.warn(
+                        "Cannot yet fetch entry {} of ledger {}: {}",
+                        copy.getKey(),
+                        metadata.getLedgerId(),
+                        e.getMessage());
+            }
+        }
+        window.recordRound(entryBytes.getMax(), timer.elapsed());
+        if (entryBytes.getSum() > 0) {
+            byteRateLimiter.acquire(Math.toIntExact(entryBytes.getSum()));
+        }
+        return Math.toIntExact(entryBytes.getCount());
     }
 
     private boolean hasEntry(long ledgerId, long entryId, boolean readsEntry) throws BookieException {
