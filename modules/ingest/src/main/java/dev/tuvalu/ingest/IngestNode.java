@@ -371,7 +371,10 @@ public final class IngestNode implements IngestService {
         };
         BatchCoalescer coalescer = coalescers.get(index);
         Executor executor = mayWaitForTick(batch.getBatch()) ? coalescer::executeAtTick : coalescer::executeNow;
-        return admitBatch(batch, executor, _ -> batchRouters.get(index).callLeader(index, attempt))
+        return admitBatch(
+                        batch,
+                        executor,
+                        _ -> batchRouters.get(index).callLeader(index, batch.getSerializedSize(), attempt))
                 .thenApply(response -> {
                     if (response.getExpired()) {
                         throw deadlines.createExpiryError();

@@ -16,8 +16,8 @@ import java.util.function.Function;
 /**
  * Sends idempotent operations to a partition's leader, and repeats each until it succeeds or its deadline has passed.
  * When the leader changes, the next attempt starts at once, without waiting for the previous one to time out. Other
- * retries wait for a budget, because a leader that is late from overload would receive each batch many times. Confined
- * to one loop.
+ * retries wait for a budget in bytes, because a leader that is late from overload would receive each batch many times.
+ * Each success pays for one failed retry of its size, so the retries follow the leader's throughput. Confined to one loop.
  */
 public final class LeaderRouter {
     private static final Duration MIN_BACKOFF = Duration.ofMillis(10);
@@ -28,8 +28,15 @@ public final class LeaderRouter {
     private static final int MAX_RETRY_BURST = 1000;
     private static final int MIN_RETRIES_PER_SECOND = 100;
 
+    /** A retry counts once more for each such part of its request. */
+    private static final int BYTES_PER_RETRY = 4 << 10;
+
+    /** Lets the largest request retry once a second. */
+    private static final int MAX_RETRY_WEIGHT = MIN_RETRIES_PER_SECOND;
+
     private final class Call<T> {
         final int partition;
+        final int retryWeight;
         final Function<String, CompletableFuture<T>> operation;
         final long deadlineNanos = loop.getNanos() + timeout.toNanos();
         final Backoff backoff = new Backoff(MIN_BACKOFF, MAX_BACKOFF, loop.getRandom());
@@ -37,7 +44,8 @@ public final class LeaderRouter {
         long attemptedEpoch;
         int attemptCount;
 
-        Call(int partition, Function<String, CompletableFuture<T>> operation) {
+        Call(int partition, int requestBytes, Function<String, CompletableFuture<T>> operation) {
+            this.retryWeight = Math.min(MAX_RETRY_WEIGHT, 1 + requestBytes / BYTES_PER_RETRY);
             this.partition = partition;
             this.operation = operation;
         }
@@ -58,7 +66,12 @@ public final class LeaderRouter {
 
     /** Applies {@code operation} to the leader's name. Each future that it returns must complete in a bounded time. */
     public <T> CompletableFuture<T> callLeader(int partition, Function<String, CompletableFuture<T>> operation) {
-        var call = new Call<>(partition, operation);
+        return callLeader(partition, /* requestBytes= */ 0, operation);
+    }
+
+    <T> CompletableFuture<T> callLeader(
+            int partition, int requestBytes, Function<String, CompletableFuture<T>> operation) {
+        var call = new Call<>(partition, requestBytes, operation);
         calls.add(call);
         startAttempt(call);
         return call.result;
@@ -82,8 +95,8 @@ public final class LeaderRouter {
                 call.operation.apply(assignment.getLeader()),
                 response -> {
                     calls.remove(call);
-                    if (call.result.complete(response) && attempt > 1) {
-                        budget.refundAttempt();
+                    if (call.result.complete(response)) {
+                        budget.refundAttempt(attempt > 1 ? 2 * call.retryWeight : call.retryWeight);
                     }
                 },
                 error -> {
@@ -111,7 +124,7 @@ public final class LeaderRouter {
                 if (!isLatestAttempt(call, attempt)) {
                     return;
                 }
-                if (budget.tryAcquireAttempt()) {
+                if (budget.tryAcquireAttempt(call.retryWeight)) {
                     startAttempt(call);
                 } else {
                     handleFailure(call, attempt, error);
