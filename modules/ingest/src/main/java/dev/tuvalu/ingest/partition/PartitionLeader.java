@@ -41,12 +41,6 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class PartitionLeader {
-    /** Further batches share the next entry, so a busy node sends fewer packets per batch. */
-    private static final int MAX_APPENDS_IN_FLIGHT = 2;
-
-    /** The limit for full entries, with which a slow fsync would otherwise cap the partition's throughput and build a queue. */
-    private static final int MAX_FULL_APPENDS_IN_FLIGHT = 8;
-
     /** A lower bound of the time from the fence of {@code tuvalu recover} until the end of its repair. */
     private static final Duration MIN_REPAIR_DURATION = Duration.ofSeconds(1);
 
@@ -63,6 +57,7 @@ public final class PartitionLeader {
     private final LogWriter writer;
     private final CommittedState state;
     private final UncommittedBatches uncommitted = new UncommittedBatches();
+    private final AppendWindow appendWindow = new AppendWindow();
     private final DuplicateDetector duplicates;
     private final PartitionBudgets budgets;
     private final SourceFences fences;
@@ -80,7 +75,6 @@ public final class PartitionLeader {
     private @Nullable CompletableFuture<Long> requestedHead;
 
     private long queuedEventCount;
-    private int appendsInFlight;
     private long lastAppendNanos;
     /** The start of the latest committed append, or of this leadership. */
     private long provedAtNanos;
@@ -252,7 +246,7 @@ public final class PartitionLeader {
         fences.dropOldFences(scope.getNanos());
         Duration interval = context.heartbeatInterval().get();
         long nowNanos = scope.getNanos();
-        if (nowNanos - lastAppendNanos > interval.toNanos() / 2 && appendsInFlight < MAX_APPENDS_IN_FLIGHT) {
+        if (nowNanos - lastAppendNanos > interval.toNanos() / 2 && appendWindow.hasCapacity(/* isFullEntry= */ false)) {
             appendEntry();
         }
         // All idle logs append at the same tick, so that each storage node syncs its journal once for them.
@@ -277,15 +271,14 @@ public final class PartitionLeader {
     }
 
     private boolean mayAppend() {
-        boolean hasFullEntry = queuedEventCount >= context.settings().maxEntryEvents();
-        return appendsInFlight < (hasFullEntry ? MAX_FULL_APPENDS_IN_FLIGHT : MAX_APPENDS_IN_FLIGHT);
+        return appendWindow.hasCapacity(queuedEventCount >= context.settings().maxEntryEvents());
     }
 
     private void appendEntry() {
         List<StoredBatch> batches = takeBatches();
         List<StoredBatch> timedBatches = appendClock.setAppendTimes(batches, scope.getNanos());
         ByteString entry = EventEntryCodec.encodeEntry(timedBatches);
-        appendsInFlight++;
+        int queuePosition = appendWindow.addAppend();
         long startNanos = scope.getNanos();
         lastAppendNanos = startNanos;
         CompletableFuture<Long> append = writer.append(entry);
@@ -294,6 +287,7 @@ public final class PartitionLeader {
                 append,
                 offset -> {
                     provedAtNanos = startNanos;
+                    appendWindow.recordCommit(queuePosition, scope.getNanos() - startNanos);
                     commitEntry(offset, entry, batches, timedBatches);
                 },
                 onFailure);
@@ -339,7 +333,6 @@ public final class PartitionLeader {
                 context.partition(),
                 offset,
                 state.getEndOffset());
-        appendsInFlight--;
         flushQueue();
         sourceHistory.recordEntry(batches);
         state.applyEntry(entry, timedBatches);
