@@ -8,6 +8,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [The log: BookKeeper rather than Kafka](log-choice.md)
 - [Taking over, rolling and reading a log](log-takeover.md)
 - [Two zones per acknowledgement](ledgers-in-zones.md)
+- [The write path when a zone is lost](zone-loss.md)
 - [Guards against empty, old and copied disks](storage-guards.md)
 - [A restarted disk proves no absence](restarted-disks.md)
 - [A clean stop needs a witness](clean-stops.md)

@@ -6,7 +6,7 @@ on 14 shared cores at a load average of 40 to 240. Each figure is from one run.
 
 ## The phases
 
-Seconds after the cut, from the logs. The full-size run is of commit 3d71592c, and its cut spared the controller.
+Seconds after the cut, from the logs. The full-size run is of commit 3d71592c, and its cut, whose time is inferred from the first suspicion, spared the controller.
 
 | | Quorum | Placement without the zone | Last new leader | Longest acknowledgement |
 |---|--:|--:|--:|--:|
