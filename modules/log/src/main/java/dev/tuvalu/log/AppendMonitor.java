@@ -1,5 +1,7 @@
 package dev.tuvalu.log;
 
+import dev.tuvalu.core.runtime.RecentDurations;
+import dev.tuvalu.core.proto.WriterLoad;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.runtime.EventLoop;
@@ -24,10 +26,20 @@ final class AppendMonitor extends AppendInterceptor {
     /** Compared by identity. */
     private final class Append {
         final long startNanos = clockNanos.getAsLong();
+        final int byteCount;
+
+        /** The entries of a checkpoint are large, and no event waits for them. */
+        final boolean isLogEntry;
+
+        Append(LedgerLabel label, int byteCount) {
+            this.byteCount = byteCount;
+            this.isLogEntry = label.path().startsWith(Log.PATH_PREFIX);
+        }
     }
 
     private final LongSupplier clockNanos;
     private final SequencedSet<Append> pendingAppends = new LinkedHashSet<>();
+    private final RecentDurations logAppends;
 
     /** The first append that has failed since the latest success. */
     private @Nullable Append failedAppend;
@@ -39,6 +51,7 @@ final class AppendMonitor extends AppendInterceptor {
         super(ledgers);
         this.clockNanos = clockNanos;
         this.succeededAtNanos = clockNanos.getAsLong();
+        this.logAppends = new RecentDurations(succeededAtNanos);
     }
 
     /** Returns for how long appends have been pending or failing without any success. A queue that advances is no stall. */
@@ -54,6 +67,18 @@ final class AppendMonitor extends AppendInterceptor {
         return Duration.ofNanos(computeDecayedPeak(clockNanos.getAsLong()));
     }
 
+    synchronized WriterLoad describeLoad() {
+        long nowNanos = clockNanos.getAsLong();
+        long[] pendingStartNanos = pendingAppends.stream()
+                .filter(append -> append.isLogEntry)
+                .mapToLong(append -> append.startNanos)
+                .toArray();
+        return WriterLoad.newBuilder()
+                .setAppendMicros(logAppends.computeRootMeanSquareMicros(nowNanos, pendingStartNanos))
+                .setAppendedBytesPerSecond(logAppends.computeBytesPerSecond(nowNanos))
+                .build();
+    }
+
     synchronized Duration getTimeSinceSuccess() {
         return Duration.ofNanos(clockNanos.getAsLong() - succeededAtNanos);
     }
@@ -66,7 +91,7 @@ final class AppendMonitor extends AppendInterceptor {
     /** A process that is cut off from the storage nodes gets no ledger to append to, so that failure counts as an append's. */
     @Override
     public CompletableFuture<LedgerWriter> create(LedgerLabel label) {
-        var attempt = new Append();
+        var attempt = new Append(label, 0);
         CompletableFuture<LedgerWriter> result = super.create(label);
         var _ = result.whenComplete((_, error) -> {
             if (error != null && EventLoop.unwrapFailure(error) instanceof EnsembleUnreachableException) {
@@ -78,22 +103,24 @@ final class AppendMonitor extends AppendInterceptor {
 
     @Override
     protected CompletableFuture<Long> interceptAppend(LedgerLabel label, LedgerWriter writer, ByteString entry) {
-        Append append = recordStart();
+        Append append = recordStart(new Append(label, entry.size()));
         CompletableFuture<Long> result = writer.append(entry);
         var _ = result.whenComplete((_, error) -> recordCompletion(append, error == null));
         return result;
     }
 
-    private synchronized Append recordStart() {
-        var append = new Append();
+    private synchronized Append recordStart(Append append) {
         pendingAppends.add(append);
         return append;
     }
 
     private synchronized void recordCompletion(Append append, boolean succeeded) {
         pendingAppends.remove(append);
+        long nowNanos = clockNanos.getAsLong();
+        if (append.isLogEntry) {
+            logAppends.recordOperation(append.startNanos, nowNanos, succeeded ? append.byteCount : 0);
+        }
         if (succeeded) {
-            long nowNanos = clockNanos.getAsLong();
             peakLatencyNanos = Math.max(computeDecayedPeak(nowNanos), nowNanos - append.startNanos);
             succeededAtNanos = nowNanos;
             failedAppend = null;

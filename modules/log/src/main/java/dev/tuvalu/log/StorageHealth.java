@@ -43,6 +43,7 @@ public final class StorageHealth {
         return report.toBuilder()
                 .setReady(report.getReady() && isProbed)
                 .setStorageProbePending(!isProbed)
+                .setLoad(monitor.describeLoad())
                 .setStorageStallMillis(suppressShortTime(stallMillis))
                 .setAppendLatencyMillis(
                         suppressShortTime(monitor.getRecentLatency().toMillis()))

@@ -2,6 +2,8 @@ package dev.tuvalu.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.IntSupplier;
+import dev.tuvalu.controller.detector.PeerProber;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.controller.Controller;
 import dev.tuvalu.controller.membership.MembershipClient;
@@ -50,6 +52,7 @@ public final class RoleAssembler {
     private final Member self;
     private final List<String> coordinators;
     private final Supplier<CompletableFuture<ServerFaults>> serverProbe;
+    private final IntSupplier cpuPercent;
     private final Cluster cluster;
     private final CompletableFuture<Void> started = new CompletableFuture<>();
 
@@ -65,7 +68,8 @@ public final class RoleAssembler {
                 self,
                 coordinators,
                 new ServerProbe(new DiskProbe(unboundContext.config()), unboundContext.transport(), coordinators)
-                        ::findFaults);
+                        ::findFaults,
+                new CpuLoadSampler()::samplePercent);
     }
 
     /** {@code serverProbe} probes the coordinators and storage nodes for each {@code check-stop}. */
@@ -73,7 +77,9 @@ public final class RoleAssembler {
             NodeContext unboundContext,
             Member self,
             List<String> coordinators,
-            Supplier<CompletableFuture<ServerFaults>> serverProbe) {
+            Supplier<CompletableFuture<ServerFaults>> serverProbe,
+            IntSupplier cpuPercent) {
+        this.cpuPercent = cpuPercent;
         this.serverProbe = serverProbe;
         this.unboundContext = unboundContext;
         this.transport = new ClusterTransport(unboundContext.transport());
@@ -207,11 +213,19 @@ public final class RoleAssembler {
                 : report.toBuilder().setStorageProbePending(true).build();
     }
 
+    private NodeReport completeLoad(NodeReport report) {
+        return report.hasLoad() && cluster.getView().getClusterVersion() >= PeerProber.TIMES_CLUSTER_VERSION
+                ? report.toBuilder()
+                        .setLoad(report.getLoad().toBuilder().setCpuPercent(cpuPercent.getAsInt()))
+                        .build()
+                : report.toBuilder().clearLoad().build();
+    }
+
     private NodeAdmin joinCluster(MemberRole role) {
         var detector = new ProblemDetector(context, () -> role.status().get().build());
         var gate = new RestartGate(self, cluster);
         var membership = new MembershipClient(unboundContext, cluster, self, coordinators, () -> {
-            NodeReport report = role.report().get();
+            NodeReport report = completeLoad(role.report().get());
             gate.updateState(report.getLoadedShardsList());
             return detector.completeReport(report);
         });

@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
     private static final int DATA_LOOP_COUNT = 2;
 
+    /** Simulated tasks take no CPU time, so every machine reports this load. */
+    private static final int CPU_PERCENT = 40;
+
     private final Config config;
     private final History history;
     private final Member member;
@@ -179,7 +182,8 @@ public final class SimulatedNode {
                 started.getContext(),
                 member.toBuilder().setZone(zone).setRelease(release).build(),
                 coordinators,
-                () -> CompletableFuture.completedFuture(ServerFaults.NONE));
+                () -> CompletableFuture.completedFuture(ServerFaults.NONE),
+ () -> CPU_PERCENT);
         cluster = assembler.getCluster();
         leaveCluster = assembler::leaveCluster;
         if (member.getRole() == Role.TRAINER) {

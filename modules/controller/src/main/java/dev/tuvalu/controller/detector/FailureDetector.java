@@ -45,6 +45,7 @@ public final class FailureDetector {
 
     private final ControllerSettings settings;
     private final LoopStalls loopStalls = new LoopStalls();
+    private final WorkTimes workTimes = new WorkTimes();
     private final Map<PeerGroup, SlowNodeTracker> trackersByGroup = new HashMap<>();
 
     /** Since when each node has been unresponsive or stalled without interruption. */
@@ -61,6 +62,7 @@ public final class FailureDetector {
     public boolean updateHealth(ClusterView view, List<LiveNode> nodes, long nowNanos) {
         var evidence = new ProbeEvidence(nodes, failureReasons.keySet());
         loopStalls.recordWaits(nodes, nowNanos);
+        workTimes.compareNodes(view.getPlacement(), nodes, slowNames, evidence, nowNanos);
         failureReasons = findFailureReasons(view, nodes, evidence, nowNanos);
         Set<String> previousNames = slowNames;
         slowNames = new TreeSet<>();
@@ -77,18 +79,21 @@ public final class FailureDetector {
             slowNames.addAll(tracker.updateSlowNames(
                     names,
                     Maps.filterKeys(failureReasons, names::contains),
-                    countSpareNodes(view, group, peers),
+                    computeSpareCapacity(view, group, peers, previousNames),
                     nowNanos));
         });
         for (LiveNode node : nodes) {
             node.setHealth(getHealth(node.getName(), nowNanos));
             node.setCutOffFromTrainers(evidence.isCutOffFromTrainers(node));
+            node.setSlowWork(workTimes.getFailureReason(node) != null);
             if (node.isSlow() && !previousNames.contains(node.getName())) {
                 NodeReport report = node.getReport();
                 LOGGER.warn(
-                        "Node {} is slow, and loses its work: symptom={}, storageStallMillis={}, diskWaitPercent={}, loopStallHeartbeats={}, probes={}",
+                        "Node {} is slow, and loses its work: symptom={}, appendMicros={}, roundTripMicros={}, storageStallMillis={}, diskWaitPercent={}, loopStallHeartbeats={}, probes={}",
                         node.getName(),
                         failureReasons.get(node.getName()),
+                        report.getLoad().getAppendMicros(),
+                        evidence.findRoundTripMicros(node),
                         report.getStorageStallMillis(),
                         report.getDiskWaitPercent(),
                         node.getLoopStallHeartbeats(),
@@ -107,19 +112,18 @@ public final class FailureDetector {
                 && !slowNames.contains(successor);
     }
 
-    /** Subtracts the members that are absent or not yet prepared for work, because the others already have their load. */
-    private static long countSpareNodes(ClusterView view, PeerGroup group, Collection<LiveNode> peers) {
+    private static SpareCapacity computeSpareCapacity(ClusterView view, PeerGroup group, Collection<LiveNode> peers, Set<String> slowNames) {
         long memberCount = Stream.concat(
                         view.listMembers(group.role()).stream(),
                         view.getPlacement().getRecord().getMissingMembersList().stream())
                 .filter(member -> new PeerGroup(member).equals(group))
                 .count();
-        long availableCount = peers.stream()
+        List<LiveNode> available = peers.stream()
                 .filter(node -> view.isSlow(node.getName())
                         || (node.getReport().getReady() && !node.getReport().getStorageProbePending())
                         || view.isWriterOrWorker(node.getName()))
-                .count();
-        return Math.max(memberCount / 3, Math.min(1, memberCount - 1)) - Math.max(0, memberCount - availableCount);
+                .toList();
+        return SpareCapacity.computeCapacity(memberCount, available, available.stream().filter(node -> !slowNames.contains(node.getName())).toList());
     }
 
     private Health getHealth(String name, long nowNanos) {
@@ -176,12 +180,13 @@ public final class FailureDetector {
         } else if (hasSlowDisk(node, nodes)) {
             return FailureReason.SLOW_DISK;
         } else if (!node.getReport().getReady()) {
-            // It may be compiling or loading, which says nothing about its machine.
-            return null;
+            // It may be compiling or loading, which says nothing about its machine. An ingest node whose appends
+            // time out is not ready either, because it recovers its logs again and again.
+            return workTimes.getFailureReason(node) == FailureReason.SLOW_APPENDS ? FailureReason.SLOW_APPENDS : null;
         } else if (evidence.isLate(node)) {
             return FailureReason.LATE_RESPONSES;
         }
-        return evidence.isLossy(node) ? FailureReason.PACKET_LOSS : null;
+        return evidence.isLossy(node) ? FailureReason.PACKET_LOSS : workTimes.getFailureReason(node);
     }
 
     /** Omits a trainer that is restoring one of its shards, because moving its work would not help. */

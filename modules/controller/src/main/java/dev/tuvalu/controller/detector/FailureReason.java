@@ -6,7 +6,9 @@ enum FailureReason {
     STORAGE_STALL,
     SLOW_DISK,
     LATE_RESPONSES,
-    PACKET_LOSS;
+    PACKET_LOSS,
+    SLOW_APPENDS,
+    SLOW_WORK;
 
     /** Returns whether the node makes no progress. Load alone can cause the other symptoms. */
     boolean isBlocking() {

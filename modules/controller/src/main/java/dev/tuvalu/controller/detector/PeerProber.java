@@ -1,5 +1,6 @@
 package dev.tuvalu.controller.detector;
 
+import dev.tuvalu.core.runtime.RecentDurations;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.tuvalu.controller.ControllerSettings;
@@ -27,6 +28,9 @@ import java.util.concurrent.TimeoutException;
  * control loop.
  */
 public final class PeerProber {
+    /** From this cluster version, heartbeats have the times of probes and appends. */
+    public static final int TIMES_CLUSTER_VERSION = 2;
+
     /** The window of {@code late_ticks}. */
     static final int SHORT_WINDOW_TICKS = 20;
 
@@ -167,6 +171,7 @@ public final class PeerProber {
     private final class Subject {
         private final String name;
         private final Deque<Wait> endedWaits = new ArrayDeque<>();
+        private final RecentDurations roundTrips = new RecentDurations(loop.getNanos());
 
         private boolean inFlight;
         private boolean failed;
@@ -193,10 +198,14 @@ public final class PeerProber {
             endedWaits.removeIf(wait -> tick - wait.lastTick() >= LONG_WINDOW_TICKS);
             if (!inFlight) {
                 inFlight = true;
+                long sentNanos = loop.getNanos();
                 CompletableFuture<?> response = needsLargeProbe
                         ? sendLargeProbe()
                         : cluster.call(name, Cluster.PING, BytesValue.getDefaultInstance(), settings.failureTimeout());
-                loop.onComplete(response, _ -> completeProbe(false), _ -> completeProbe(true));
+                loop.onComplete(response, _ -> {
+ roundTrips.recordOperation(sentNanos, loop.getNanos(), 0);
+ completeProbe(false);
+ }, _ -> completeProbe(true));
             }
         }
 
@@ -250,6 +259,9 @@ public final class PeerProber {
             for (Wait wait : endedWaits) {
                 report.setMaxWaitTicks(Math.max(report.getMaxWaitTicks(), wait.tickCount()));
                 report.setLossCount(report.getLossCount() + (wait.isLoss() ? 1 : 0));
+            }
+            if (cluster.getView().getClusterVersion() >= TIMES_CLUSTER_VERSION) {
+                report.setRoundTripMicros(roundTrips.computeRootMeanSquareMicros(loop.getNanos()));
             }
             return report.build();
         }

@@ -157,6 +157,11 @@ final class ProbeEvidence {
         return excessTicks > 0 && excessTicks > computeAllowance(node, ProbeReport::getLateTicks, Stats::meanOf);
     }
 
+    /** Returns the time that most of the node's observers have measured at least, or 0 without such a measurement. */
+    int findRoundTripMicros(LiveNode node) {
+        return findMajorityValue(node, ProbeReport::getRoundTripMicros);
+    }
+
     boolean isLossy(LiveNode node) {
         Multiset<LiveNode> lossesByPeer = HashMultiset.create();
         linksByNode

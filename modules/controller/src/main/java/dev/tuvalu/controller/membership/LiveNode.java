@@ -45,6 +45,7 @@ public final class LiveNode {
     private final boolean hasRecentHeartbeat;
     private Health health = Health.HEALTHY;
     private boolean isCutOffFromTrainers;
+    private boolean hasSlowWork;
 
     /** Creates a node that has sent heartbeats without a timeout or a restart for {@code uptime}. */
     public LiveNode(
@@ -116,6 +117,15 @@ public final class LiveNode {
 
     public void setCutOffFromTrainers(boolean isCutOffFromTrainers) {
         this.isCutOffFromTrainers = isCutOffFromTrainers;
+    }
+
+    /** Returns whether the node's work has taken much longer than its peers' for seconds, and still does. */
+    public boolean hasSlowWork() {
+        return hasSlowWork;
+    }
+
+    public void setSlowWork(boolean hasSlowWork) {
+        this.hasSlowWork = hasSlowWork;
     }
 
     /** Returns whether the node's copies are likely to fall behind, because of its disk or its links. */

@@ -206,6 +206,7 @@ public final class LivenessTracker {
     private static NodeReport removeMeasurements(NodeReport report) {
         return report.toBuilder()
                 .clearReceivedEvents()
+                .clearLoad()
                 .clearDiskWaitPercent()
                 .clearDiskServiceMicros()
                 .build();

@@ -23,7 +23,8 @@ import java.util.stream.Stream;
  * of the first two is leaving, and it is removed once the other two have loaded the shard, unless neither of their
  * copies can replace its own.
  *
- * <p>A trainer that is slow, stopping or briefly absent stays the standby of its shards, so no copy is rebuilt.
+ * <p>A trainer that is slow, stopping or briefly absent stays the standby of its shards, so no copy is rebuilt. Only a
+ * shard whose trainers are both slow gets a new one.
  *
  * <p>Standbys yield to owners: a trainer gets no standby beyond its memory or disk, and loses standbys when the shards
  * that it must own need their space.
@@ -66,6 +67,7 @@ public final class ShardPlanner {
         planner.shards.forEach(planner::replaceFullOwner);
         planner.shards.forEach(planner::replaceOutgrownOwner);
         planner.shards.forEach(planner::replaceBlockedOwner);
+        planner.shards.forEach(planner::startMoveFromSlowTrainers);
         planner.shards.forEach(planner::continueMove);
         planner.shards.forEach(planner::ensureStandby);
         // Standbys that are still loading are removed first.
@@ -264,6 +266,18 @@ public final class ShardPlanner {
         return holders.leaving.stream()
                 .filter(trainer -> trainer.hasRequiredCopy(holders.shard, holders.listStaying()))
                 .findFirst();
+    }
+
+    /** A slow owner without a successor would delay every batch for as long as its standby is slow too. */
+    private void startMoveFromSlowTrainers(ShardHolders holders) {
+        if (holders.isSettled()
+                && holders.getOwner().hasSlowWork()
+                && holders.trainers.stream().allMatch(LiveNode::isSlow)) {
+            pool.stable().stream()
+                    .filter(trainer -> canLoad(trainer) && canAddStandby(holders, trainer))
+                    .min(compareByOwned().thenComparing(compareByCopies()))
+                    .ifPresent(trainer -> addTrainer(holders, trainer));
+        }
     }
 
     private void continueMove(ShardHolders holders) {

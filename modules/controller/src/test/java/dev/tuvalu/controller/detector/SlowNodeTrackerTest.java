@@ -50,7 +50,7 @@ final class SlowNodeTrackerTest {
             slowNames = tracker.updateSlowNames(
                     names,
                     Maps.toMap(List.of(lateNames), _ -> FailureReason.LATE_RESPONSES),
-                    spareCount,
+                    new SpareCapacity(0, spareCount, false),
                     nowMillis * 1_000_000);
         }
         return slowNames;
