@@ -118,13 +118,10 @@ final class WorkTimes {
                 : null;
     }
 
-    /**
-     * Returns the lower median of the peers' times, each raised for the further work of {@code node}, or infinity without any.
-     * The work counts with its square, because waits grow faster than the load.
-     */
+    /** Returns the lower median of the peers' times, each scaled to the work of {@code node}, or infinity without any. */
     private double computeExpectedMicros(LiveNode node, List<LiveNode> peers, ToIntFunction<LiveNode> getMicros) {
         double[] sorted = peers.stream()
-                .mapToDouble(peer -> getMicros.applyAsInt(peer) * Math.pow(computeWorkRatio(node, peer), 2))
+                .mapToDouble(peer -> getMicros.applyAsInt(peer) * computeWorkRatio(node, peer))
                 .filter(micros -> micros > 0)
                 .sorted()
                 .toArray();
