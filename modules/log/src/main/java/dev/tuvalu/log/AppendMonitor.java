@@ -1,10 +1,10 @@
 package dev.tuvalu.log;
 
-import dev.tuvalu.core.runtime.RecentDurations;
-import dev.tuvalu.core.proto.WriterLoad;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import dev.tuvalu.core.proto.WriterLoad;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.RecentDurations;
 import dev.tuvalu.core.storage.LedgerStore;
 import java.time.Duration;
 import java.util.LinkedHashSet;

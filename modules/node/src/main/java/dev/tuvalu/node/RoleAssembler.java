@@ -2,10 +2,9 @@ package dev.tuvalu.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.IntSupplier;
-import dev.tuvalu.controller.detector.PeerProber;
 import dev.tuvalu.api.v1.StatusResponse;
 import dev.tuvalu.controller.Controller;
+import dev.tuvalu.controller.detector.PeerProber;
 import dev.tuvalu.controller.membership.MembershipClient;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.TokenIssuer;
@@ -39,6 +38,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -183,7 +183,7 @@ public final class SimulatedNode {
                 member.toBuilder().setZone(zone).setRelease(release).build(),
                 coordinators,
                 () -> CompletableFuture.completedFuture(ServerFaults.NONE),
- () -> CPU_PERCENT);
+                () -> CPU_PERCENT);
         cluster = assembler.getCluster();
         leaveCluster = assembler::leaveCluster;
         if (member.getRole() == Role.TRAINER) {

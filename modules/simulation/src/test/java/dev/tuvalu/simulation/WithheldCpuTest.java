@@ -64,8 +64,9 @@ class WithheldCpuTest {
     void nothingMovesWhenAllHostsWithholdEqually() {
         startTraffic();
         Placement before = scenario.cluster.getView().getPlacement();
-        List<String> names =
-                scenario.cluster.listNodes().stream().map(SimulatedNode::getName).toList();
+        List<String> names = scenario.cluster.listNodes().stream()
+                .map(SimulatedNode::getName)
+                .toList();
 
         throttleCpus(names, SHORT_STALLS);
         scenario.simulator.runFor(ofSeconds(8));

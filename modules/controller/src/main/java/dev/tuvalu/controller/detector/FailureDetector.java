@@ -112,7 +112,8 @@ public final class FailureDetector {
                 && !slowNames.contains(successor);
     }
 
-    private static SpareCapacity computeSpareCapacity(ClusterView view, PeerGroup group, Collection<LiveNode> peers, Set<String> slowNames) {
+    private static SpareCapacity computeSpareCapacity(
+            ClusterView view, PeerGroup group, Collection<LiveNode> peers, Set<String> slowNames) {
         long memberCount = Stream.concat(
                         view.listMembers(group.role()).stream(),
                         view.getPlacement().getRecord().getMissingMembersList().stream())
@@ -123,7 +124,12 @@ public final class FailureDetector {
                         || (node.getReport().getReady() && !node.getReport().getStorageProbePending())
                         || view.isWriterOrWorker(node.getName()))
                 .toList();
-        return SpareCapacity.computeCapacity(memberCount, available, available.stream().filter(node -> !slowNames.contains(node.getName())).toList());
+        return SpareCapacity.computeCapacity(
+                memberCount,
+                available,
+                available.stream()
+                        .filter(node -> !slowNames.contains(node.getName()))
+                        .toList());
     }
 
     private Health getHealth(String name, long nowNanos) {

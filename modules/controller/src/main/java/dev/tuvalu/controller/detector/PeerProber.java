@@ -1,6 +1,5 @@
 package dev.tuvalu.controller.detector;
 
-import dev.tuvalu.core.runtime.RecentDurations;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.tuvalu.controller.ControllerSettings;
@@ -9,6 +8,7 @@ import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.core.runtime.RecentDurations;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -202,10 +202,13 @@ public final class PeerProber {
                 CompletableFuture<?> response = needsLargeProbe
                         ? sendLargeProbe()
                         : cluster.call(name, Cluster.PING, BytesValue.getDefaultInstance(), settings.failureTimeout());
-                loop.onComplete(response, _ -> {
- roundTrips.recordOperation(sentNanos, loop.getNanos(), 0);
- completeProbe(false);
- }, _ -> completeProbe(true));
+                loop.onComplete(
+                        response,
+                        _ -> {
+                            roundTrips.recordOperation(sentNanos, loop.getNanos(), 0);
+                            completeProbe(false);
+                        },
+                        _ -> completeProbe(true));
             }
         }
 

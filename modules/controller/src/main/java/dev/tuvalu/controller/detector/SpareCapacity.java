@@ -28,10 +28,12 @@ record SpareCapacity(long measuredCount, long maxCount, boolean isBusy) {
     static SpareCapacity computeCapacity(long memberCount, Collection<LiveNode> available, List<LiveNode> working) {
         long fixedCount =
                 Math.max(memberCount / 3, Math.min(1, memberCount - 1)) - Math.max(0, memberCount - available.size());
-        if (working.isEmpty() || !working.stream().allMatch(node -> node.getReport().hasLoad())) {
+        if (working.isEmpty()
+                || !working.stream().allMatch(node -> node.getReport().hasLoad())) {
             return new SpareCapacity(0, fixedCount, false);
         }
-        int totalPercent = working.stream().mapToInt(SpareCapacity::getCpuPercent).sum();
+        int totalPercent =
+                working.stream().mapToInt(SpareCapacity::getCpuPercent).sum();
         int requiredCount = Math.max(
                 Math.min(working.size(), Math.ceilDiv(totalPercent, MAX_CPU_PERCENT)),
                 Math.ceilDiv(totalPercent, OVERLOAD_PERCENT));

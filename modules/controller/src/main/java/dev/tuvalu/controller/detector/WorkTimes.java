@@ -145,14 +145,15 @@ final class WorkTimes {
     }
 
     private static long getByteRate(LiveNode node) {
-        return Math.max(SpareCapacity.MIN_BUSY_BYTE_RATE, node.getReport().getLoad().getAppendedBytesPerSecond());
+        return Math.max(
+                SpareCapacity.MIN_BUSY_BYTE_RATE, node.getReport().getLoad().getAppendedBytesPerSecond());
     }
 
     /** The distance of a zone lengthens the round trips of all of its nodes. */
     private static int findZoneMinimum(LiveNode node, Map<LiveNode, Integer> roundTripMicros) {
         return roundTripMicros.entrySet().stream()
-                .filter(entry -> !entry.getKey().equals(node)
-                        && entry.getKey().getZone().equals(node.getZone()))
+                .filter(entry ->
+                        !entry.getKey().equals(node) && entry.getKey().getZone().equals(node.getZone()))
                 .mapToInt(Map.Entry::getValue)
                 .min()
                 .orElse(0);

@@ -56,7 +56,7 @@ public final class RecentDurations {
         }
     }
 
-    private static double square(double value) {
-        return value * value;
+    private static double square(long nanos) {
+        return (double) nanos * (double) nanos;
     }
 }
