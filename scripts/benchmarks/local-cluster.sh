@@ -66,6 +66,16 @@ wait_for_bench_load() {
   done
 }
 
+# Usage: pause_repeatedly NODE_PID BENCH_PID PAUSE_SECONDS RUN_SECONDS
+pause_repeatedly() {
+  while kill -0 "$2" 2>/dev/null; do
+    kill -STOP "$1"
+    sleep "$3"
+    kill -CONT "$1"
+    sleep "$4"
+  done
+}
+
 get_peak_megabytes() {
   awk '/VmHWM/ { print int($2 / 1000) }' "/proc/$(get_node_field "$1" pid)/status" || echo unknown
 }

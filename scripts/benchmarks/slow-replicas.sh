@@ -11,22 +11,12 @@ slow_count=$2
 pause_seconds=$3
 run_seconds=$4
 
-# Usage: pause_repeatedly REPLICA_PID BENCH_PID
-pause_repeatedly() {
-  while kill -0 "$2" 2>/dev/null; do
-    kill -STOP "$1"
-    sleep "$pause_seconds"
-    kill -CONT "$1"
-    sleep "$run_seconds"
-  done
-}
-
 start_cluster --replicas "$replica_count"
 run_bench "${@:5}" &
 bench_pid=$!
 wait_for_bench_load
 for ((index = 0; index < slow_count; index++)); do
-  pause_repeatedly "$(get_node_field "replica-$index" pid)" "$bench_pid" &
+  pause_repeatedly "$(get_node_field "replica-$index" pid)" "$bench_pid" "$pause_seconds" "$run_seconds" &
 done
 wait
 jq --raw-output 'select(.replicas) | [.replicas.nodes[].score_share * 100] as $shares
