@@ -87,6 +87,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Placement and routing by zone](zone-placement.md)
 - [One failure detector](failure-detector.md)
 - [Finding slow nodes](slow-nodes.md)
+- [Judging a writer by the time of its work](work-times.md)
 - [Detecting a node that loses packets](packet-loss-detection.md)
 - [Failover on real processes](failover.md)
 - [From the placement to the first fresh score](takeover-path.md)
