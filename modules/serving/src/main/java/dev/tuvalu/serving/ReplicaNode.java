@@ -5,6 +5,7 @@ import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.ShardAssignment;
+import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.service.RowService;
@@ -15,7 +16,9 @@ import dev.tuvalu.shard.ShardReadView;
 import dev.tuvalu.shard.ShardStore;
 import dev.tuvalu.shard.read.FreshnessProof;
 import dev.tuvalu.shard.read.ShardReader;
+import dev.tuvalu.shard.replication.ApplyScheduler;
 import dev.tuvalu.shard.replication.FollowRoute;
+import dev.tuvalu.shard.replication.OverloadDetector;
 import dev.tuvalu.shard.replication.SegmentServer;
 import dev.tuvalu.shard.replication.ShardFollower;
 import dev.tuvalu.shard.replication.StepServer;
@@ -54,9 +57,11 @@ public final class ReplicaNode {
     private final ShardStore store;
     private final ShardReader reader;
     private final ReplicaService service;
+    private final OverloadDetector overload;
     private final int shardCount;
 
     private final Map<Integer, HeldShard> heldShards = new HashMap<>();
+    private final Map<EventLoop, ApplyScheduler> schedulers = new HashMap<>();
     private volatile List<List<String>> peersByShard;
 
     public ReplicaNode(NodeContext context, Cluster cluster, TableMemory memory) {
@@ -72,11 +77,12 @@ public final class ReplicaNode {
         this.store = new ShardStore(context, memory, false, scorerSettings.activeRowLimit());
         this.reader = new ShardReader(context, cluster, store, shard -> peersByShard.get(shard), this::expectVersion);
         this.service = new ReplicaService(context, reader);
+        this.overload = new OverloadDetector(context::getNanos, service.getQueueWait()::getMeanNanos);
     }
 
     public void start() {
         StepServer.registerAcceptor(context.transport(), store::findCopy);
-        SegmentServer.registerHandler(context, store);
+        SegmentServer.registerHandler(context, store, overload::getDonorFraction);
         registerGauge("tuvalu.serving.lag", "every committed step", FreshnessProof::lagProvedNanos);
         registerGauge("tuvalu.serving.age", "every acknowledged event", FreshnessProof::ageProvedNanos);
         cluster.addListener(this::applyPlacement);
@@ -212,7 +218,9 @@ public final class ReplicaNode {
 
     private HeldShard addShard(int shard) {
         ShardCopy copy = store.addCopy(shard);
-        return new HeldShard(copy, new ShardFollower(context, cluster, copy));
+        ApplyScheduler scheduler =
+                schedulers.computeIfAbsent(copy.getLoop(), loop -> new ApplyScheduler(loop, overload, context));
+        return new HeldShard(copy, new ShardFollower(context, cluster, copy, scheduler));
     }
 
     private void removeShard(int shard) {

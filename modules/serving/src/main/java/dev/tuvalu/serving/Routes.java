@@ -74,7 +74,21 @@ final class Routes {
                 assignment.getOwner(),
                 List.copyOf(sources),
                 relayFanout > 0 && (position == positions.size() || !tree.mayFollowOwner(position)),
-                listDonors(shard));
+                listDonors(shard),
+                isFirstLoader(replicas, shard));
+    }
+
+    /** The first loader differs among shards, so a zone that returns loads one copy from outside in parallel. */
+    private boolean isFirstLoader(List<String> replicas, int shard) {
+        Set<String> holders = Set.copyOf(listHolders(shard));
+        List<String> ownReplicas = replicas.stream()
+                .filter(replica -> view.getZone(replica).equals(ownZone))
+                .toList();
+        return rotateForShard(ownReplicas, shard).stream()
+                .filter(replica -> !holders.contains(replica))
+                .findFirst()
+                .map(self::equals)
+                .orElse(true);
     }
 
     /**

@@ -14,8 +14,10 @@ import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.ShardTable;
 import dev.tuvalu.table.dormant.DormantTier;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -74,6 +76,8 @@ public final class ShardCopy {
     private final List<Waiter> waiters = new ArrayList<>();
     private final List<Transfer> transfers = new ArrayList<>();
     private final List<DigestJob> digestJobs = new ArrayList<>();
+    private final Deque<TimedStep> pendingSteps = new ArrayDeque<>();
+    private long pendingBytes;
     private @Nullable ShardState state;
     private Step lastStep = Step.getDefaultInstance();
     private volatile @Nullable ShardReadView readView;
@@ -181,22 +185,43 @@ public final class ShardCopy {
         replaceState(null, 0);
     }
 
-    /** Adds the next committed step. It is sent to the followers before it is applied. */
-    public void addStep(Step step) {
-        addStep(step, loop.getNanos());
+    /** Returns the version of the last received step, which is above {@link #getVersion} until that step is applied. */
+    public long getReceivedVersion() {
+        return window.getEndOffset();
     }
 
-    public void addStep(Step step, long commitNanos) {
+    /** Returns whether the steps that are received but not applied take over half of the window. */
+    public boolean hasTooManyPendingSteps() {
+        return pendingBytes > windowBytes / 2 || pendingSteps.size() > MAX_WINDOW_STEPS / 2;
+    }
+
+    /** Adds the next committed step. It is sent to the followers before it is applied. */
+    public void addStep(Step step) {
+        receiveStep(step, loop.getNanos());
+        applyNextStep();
+    }
+
+    /** Sends the next committed step to the followers. Unless the copy is complete, {@link #applyNextStep} must follow at once. */
+    public void receiveStep(Step step, long commitNanos) {
         ShardFormat.checkStepVersion(step);
         checkState(
-                step.getVersion() == getVersion() + 1,
+                step.getVersion() == getReceivedVersion() + 1,
                 "Out-of-order step: shard=%s, stepVersion=%s, copyVersion=%s",
                 shard,
                 step.getVersion(),
-                getVersion());
+                getReceivedVersion());
         var timed = new TimedStep(step, commitNanos);
         window.add(timed);
         publisher.publishSteps();
+        pendingSteps.add(timed);
+        pendingBytes += step.getSerializedSize();
+    }
+
+    /** Applies the oldest step that is only received. */
+    public void applyNextStep() {
+        TimedStep timed = pendingSteps.remove();
+        Step step = timed.step();
+        pendingBytes -= step.getSerializedSize();
         transfers.forEach(transfer -> transfer.steps.add(timed));
         getState().applyStep(step);
         lastStep = step;
@@ -315,6 +340,8 @@ public final class ShardCopy {
         dormantTier = newState instanceof SparseState sparse ? sparse.getTable().getDormantTier() : null;
         lastStep = Step.newBuilder().setVersion(version).build();
         transfers.clear();
+        pendingSteps.clear();
+        pendingBytes = 0;
         window.reset(version);
         publisher.publishSteps();
         digestJobs.forEach(job -> job.fail("the copy was discarded"));
@@ -347,6 +374,15 @@ public final class ShardCopy {
                 current instanceof DenseState dense ? dense.getEncodedNetwork() : ByteString.EMPTY,
                 lastStep.getOperationState().hasIncompleteRestore());
         readView = published;
+        notifyWaiters();
+    }
+
+    /** Tests the conditions of {@link #awaitReadView} again, which may also depend on {@link #getReceivedVersion}. */
+    public void notifyWaiters() {
+        ShardReadView published = readView;
+        if (published == null) {
+            return;
+        }
         waiters.removeIf(waiter -> {
             if (waiter.condition().test(published)) {
                 waiter.timer().cancel();

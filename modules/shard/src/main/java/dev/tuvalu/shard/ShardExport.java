@@ -59,7 +59,9 @@ public final class ShardExport {
                     "version is %d, but this copy of shard %d continues only from versions %d to %d"
                             .formatted(callerVersion, copy.getShard(), oldestVersion, copy.getVersion()));
         }
-        List<TimedStep> steps = copy.getWindow().readEntries(callerVersion, MAX_STEP_BYTES);
+        List<TimedStep> steps = copy.getWindow().readEntries(callerVersion, MAX_STEP_BYTES).stream()
+                .limit(copy.getVersion() - callerVersion)
+                .toList();
         var part = ExportShardResponse.newBuilder()
                 .setVersion(callerVersion + steps.size())
                 .setSegmentCount(segmentCount);

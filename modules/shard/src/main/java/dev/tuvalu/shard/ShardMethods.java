@@ -22,11 +22,15 @@ import dev.tuvalu.shard.proto.ReadStepsResponse;
 import dev.tuvalu.shard.proto.SegmentChunk;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.shard.proto.StepMessage;
+import java.time.Duration;
 
 /** The calls between the holders of a shard. */
 public final class ShardMethods {
     /** The most step bytes in one message, unless a single step is larger. */
     public static final int MAX_FETCH_BYTES = 1 << 20;
+
+    /** An overloaded replica calls {@link #REPORT_LAG} this often. */
+    public static final Duration OVERLOAD_REPORT_INTERVAL = Duration.ofMillis(500);
 
     /** A stream, served from memory by every holder. */
     public static final RpcMethod<FollowRequest, StepMessage> FOLLOW_STEPS =

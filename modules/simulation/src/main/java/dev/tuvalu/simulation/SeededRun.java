@@ -57,7 +57,7 @@ public final class SeededRun {
         try {
             var cluster = new SimulatedCluster(seed, spec, release);
             observer.accept(cluster);
-            return runCluster(cluster, recovery, seed % 2 != 0, seed % 3 == 0);
+            return runCluster(cluster, recovery, seed % 2 != 0, seed % 3 == 0, seed % 4 == 1);
         } catch (RuntimeException | AssertionError error) {
             throw new AssertionError(
                     "Rerun with -Dsimulation.seed=%d: %s\n%s".formatted(seed, error.getMessage(), spec), error);
@@ -73,7 +73,11 @@ public final class SeededRun {
     }
 
     private static Result runCluster(
-            SimulatedCluster cluster, Recovery recovery, boolean hasRowOperations, boolean hasSources) {
+            SimulatedCluster cluster,
+            Recovery recovery,
+            boolean hasRowOperations,
+            boolean hasSources,
+            boolean hasOverload) {
         Simulator simulator = cluster.getSimulator();
         RandomGenerator random = simulator.getRandom();
         simulator
@@ -94,6 +98,9 @@ public final class SeededRun {
         simulator.runFor(Duration.ofMillis(random.nextLong(4000)));
         var faults = new ClusterFaults(
                 cluster, Duration.ofMillis(random.nextLong(300, 2000)), Duration.ofMillis(random.nextLong(500, 8000)));
+        if (hasOverload) {
+            ScoringOverload.scheduleRandomOverload(cluster, FAULT_PERIOD);
+        }
         simulator.runFor(FAULT_PERIOD);
         faults.stopFaults();
         new RecoveryMonitor(cluster).checkPeriodically();

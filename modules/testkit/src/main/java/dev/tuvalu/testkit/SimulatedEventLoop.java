@@ -40,6 +40,8 @@ final class SimulatedEventLoop implements EventLoop {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final Runnable dispatcher = this::runNextTask;
     private CpuThrottle throttle = CpuThrottle.NONE;
+    private long workNanos;
+    private long cpuNanos;
     private boolean dispatchScheduled;
     private boolean paused;
     private boolean stopped;
@@ -61,10 +63,11 @@ final class SimulatedEventLoop implements EventLoop {
         return clockOriginNanos + simulator.getNanos();
     }
 
-    /** Tasks take too little time to count. */
+    /** Advances only with each call, by the time of {@link SimulatedProcess#setWorkDuration}. */
     @Override
     public long getCpuNanos() {
-        return 0;
+        cpuNanos += workNanos;
+        return cpuNanos;
     }
 
     @Override
@@ -94,6 +97,10 @@ final class SimulatedEventLoop implements EventLoop {
     void setPaused(boolean paused) {
         this.paused = paused;
         scheduleDispatch();
+    }
+
+    void setWorkDuration(Duration duration) {
+        workNanos = duration.toNanos();
     }
 
     void setThrottle(CpuThrottle newThrottle) {

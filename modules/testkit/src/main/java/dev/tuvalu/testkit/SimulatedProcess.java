@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -118,6 +119,13 @@ public final class SimulatedProcess {
     public void throttleCpu(CpuThrottle throttle) {
         if (incarnation != null) {
             incarnation.loops().forEach(loop -> loop.setThrottle(throttle));
+        }
+    }
+
+    /** Sets the CPU time that the loops measure for each piece of work, until the process restarts. It is 0 by default. */
+    public void setWorkDuration(Duration duration) {
+        if (incarnation != null) {
+            incarnation.loops().forEach(loop -> loop.setWorkDuration(duration));
         }
     }
 

@@ -59,6 +59,11 @@ public final class Timing {
         return maxLag;
     }
 
+    /** Returns the longest time for which a replica defers a step in favor of scoring: a tenth of {@code serving.max_lag}, up to 3 s. */
+    public static Duration getMaxApplyWait(Config config) {
+        return Comparators.min(Duration.ofSeconds(3), getMaxLag(config).dividedBy(10));
+    }
+
     /** Returns the time between the entries of an idle log, and between the proofs of a copy's freshness. */
     public static Duration getHeartbeatInterval(Config config) {
         return Schema.fromConfig(config).features().stream()

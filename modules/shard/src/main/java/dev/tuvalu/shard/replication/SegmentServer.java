@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 
 /**
  * Serves snapshot segments at a limited rate. A shard admits few receivers at a time, so a mass restart proceeds in
@@ -36,11 +37,13 @@ public final class SegmentServer {
 
     private final ShardStore store;
     private final long bytesPerSecond;
+    private final DoubleSupplier rateFraction;
     private final Counter sentBytes;
     private final ShardLeases leases = new ShardLeases(MAX_RECEIVERS_PER_SHARD);
     private final AtomicLong nextSendNanos;
 
-    private SegmentServer(NodeContext context, ShardStore store) {
+    private SegmentServer(NodeContext context, ShardStore store, DoubleSupplier rateFraction) {
+        this.rateFraction = rateFraction;
         this.store = store;
         long configured = ShardSettings.fromConfig(context.config()).donorBytesPerSecond();
         this.bytesPerSecond = configured > 0
@@ -54,7 +57,12 @@ public final class SegmentServer {
     }
 
     public static void registerHandler(NodeContext context, ShardStore store) {
-        var server = new SegmentServer(context, store);
+        registerHandler(context, store, () -> 1);
+    }
+
+    /** Registers a server that sends at {@code rateFraction} of its rate, and refuses requests while that is 0. */
+    public static void registerHandler(NodeContext context, ShardStore store, DoubleSupplier rateFraction) {
+        var server = new SegmentServer(context, store, rateFraction);
         context.transport().register(ShardMethods.FETCH_SEGMENTS, server::fetchSegments);
         context.transport().register(ShardMethods.GET_LAST_STEP, shard -> server.getLastStep(shard.getValue()));
     }
@@ -77,9 +85,13 @@ public final class SegmentServer {
         return store.runOnCopy(request.getShard(), (copy, result) -> {
             long nowNanos = copy.getLoop().getNanos();
             int activeRowLimit = ShardTable.decodeActiveRowLimit(request.getActiveRowLimit());
+            double fraction = rateFraction.getAsDouble();
             if (!copy.coversRows(activeRowLimit) || (request.getWithOptimizer() && !copy.hasOptimizerState())) {
                 result.completeExceptionally(
                         new TuvaluException(ErrorCode.UNAVAILABLE, "No complete copy: shard=" + request.getShard()));
+            } else if (fraction == 0) {
+                result.completeExceptionally(
+                        new TuvaluException(ErrorCode.OVERLOADED, "Scoring requests are waiting for a thread"));
             } else if (nextSendNanos.get() - nowNanos > (request.getWithOptimizer() ? 2 : 1) * MAX_QUEUE_NANOS) {
                 result.completeExceptionally(
                         new TuvaluException(ErrorCode.OVERLOADED, "Earlier requests use all of catch_up.donor_rate"));
@@ -88,12 +100,13 @@ public final class SegmentServer {
                     && !request.getWithOptimizer()) {
                 result.completeExceptionally(leases.createRefusal(request.getShard()));
             } else {
-                sendChunk(copy, request, result);
+                sendChunk(copy, request, fraction, result);
             }
         });
     }
 
-    private void sendChunk(ShardCopy copy, FetchSegmentsRequest request, CompletableFuture<SegmentChunk> result) {
+    private void sendChunk(
+            ShardCopy copy, FetchSegmentsRequest request, double fraction, CompletableFuture<SegmentChunk> result) {
         var dormant = new DormantChunks(copy);
         Set<Long> localGenerations = Set.copyOf(request.getLocalGenerationsList());
         int activeRowLimit = ShardTable.decodeActiveRowLimit(request.getActiveRowLimit());
@@ -107,6 +120,7 @@ public final class SegmentServer {
         // Precedes the disk read, so that the requests that arrive during the read see this chunk in the queue.
         long sendNanos = reserveSendTime(
                 copy.getLoop().getNanos(),
+                fraction,
                 exported.getSerializedSize()
                         + dormant.computeRowBytes(exported, localGenerations, request.getWithOptimizer()));
         copy.getLoop()
@@ -122,8 +136,8 @@ public final class SegmentServer {
                         result::completeExceptionally);
     }
 
-    private long reserveSendTime(long nowNanos, long sizeBytes) {
-        long durationNanos = TimeUnit.SECONDS.toNanos(sizeBytes) / bytesPerSecond;
+    private long reserveSendTime(long nowNanos, double fraction, long sizeBytes) {
+        long durationNanos = (long) (TimeUnit.SECONDS.toNanos(sizeBytes) / (fraction * bytesPerSecond));
         return nextSendNanos.updateAndGet(next -> (next - nowNanos > 0 ? next : nowNanos) + durationNanos)
                 - durationNanos;
     }

@@ -11,14 +11,16 @@ import dev.tuvalu.shard.MemoryGuard;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardMethods;
 import dev.tuvalu.shard.proto.FollowRequest;
-import dev.tuvalu.shard.proto.LagReport;
 import dev.tuvalu.shard.proto.ReadStepsRequest;
 import dev.tuvalu.shard.proto.ReadStepsResponse;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.shard.proto.StepMessage;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +35,8 @@ import org.slf4j.LoggerFactory;
  *       are too old for that, or the owner stays too busy, the copy is discarded and loaded again.
  *   <li><em>Waiting:</em> for a retry, for the disk to write dormant rows, or for memory after the copy was discarded.
  * </ul>
+ *
+ * <p>A step is relayed when it is received. A replica's complete copy applies it when its {@link ApplyScheduler} permits.
  *
  * <p>Each state's work runs in the {@link StreamClient}'s attempt, which the next state cancels.
  */
@@ -61,22 +65,31 @@ public final class ShardFollower {
     private final Counter reloads;
     private final Counter sourceChanges;
     private final StepDeadline deadline;
+    private final LagReporter reporter;
+    private final @Nullable ApplyScheduler scheduler;
     private Scope loading;
     private StepHedge hedge;
     private SourceProber prober;
     private long nextWarningNanos;
     private int consumedBytes;
     private OptionalLong gapSinceNanos = OptionalLong.empty();
-    private boolean reportedLate;
     private boolean isWaiting;
+    private boolean isStopped;
 
+    /** Creates a follower that applies each step at once. */
     public ShardFollower(NodeContext context, Cluster cluster, ShardCopy copy) {
+        this(context, cluster, copy, null);
+    }
+
+    public ShardFollower(NodeContext context, Cluster cluster, ShardCopy copy, @Nullable ApplyScheduler scheduler) {
+        this.scheduler = scheduler;
         this.name = context.name();
         this.cluster = cluster;
         this.copy = copy;
         this.scope = new Scope(copy.getLoop());
         this.loading = new Scope(scope);
         this.selector = new SourceSelector(scope::getNanos);
+        this.reporter = new LagReporter(name, cluster, copy, selector::getRoute);
         this.stream =
                 new StreamClient<>(scope, cluster, ShardMethods.FOLLOW_STEPS, this::handleMessage, this::leaveSource);
         this.timers = new StepTimers(context.metrics());
@@ -123,6 +136,7 @@ public final class ShardFollower {
 
     /** Stops for good. A copy that is still loading is discarded. */
     public void stop() {
+        isStopped = true;
         scope.cancel();
         stream.close();
         if (!copy.isComplete()) {
@@ -143,7 +157,7 @@ public final class ShardFollower {
                 .setCreditBytes(WINDOW_BYTES)
                 .setSentNanos(scope.getNanos());
         if (!copy.isUnset()) {
-            request.setAfterVersion(copy.getVersion());
+            request.setAfterVersion(copy.getReceivedVersion());
         }
         consumedBytes = 0;
         timers.resetRoundTrip();
@@ -155,16 +169,20 @@ public final class ShardFollower {
 
     private StepHedge createHedge() {
         return new StepHedge(cluster, copy, stream.getAttempt(), steps -> {
-            steps.stream().filter(step -> step.getVersion() > copy.getVersion()).forEach(copy::addStep);
+            receiveSteps(steps);
             var _ = tryContinueFollowing();
         });
     }
 
     private SourceProber createProber() {
-        return new SourceProber(name, cluster, copy, selector, hedge, stream.getAttempt(), node -> {
+        return new SourceProber(name, cluster, copy, selector, hedge, stream.getAttempt(), this::isOverloaded, node -> {
             sourceChanges.increment();
             followNode(node);
         });
+    }
+
+    private boolean isOverloaded() {
+        return scheduler != null && scheduler.getOverloadDetector().wasRecentlyOverloaded();
     }
 
     /** A loading copy does not probe, because its sources may be loading too, and only complete copies respond. */
@@ -194,14 +212,14 @@ public final class ShardFollower {
         }
         if (copy.isUnset()) {
             copy.beginLoading(message.getSteps(0).getVersion() - 1);
-            new SegmentLoader(copy, loading, cluster, name, selector::getRoute).start();
+            new SegmentLoader(copy, loading, cluster, name, selector::getRoute, this::isOverloaded).start();
         }
         copy.getPublisher()
                 .setRelayPath(ImmutableList.<String>builder()
                         .addAll(message.getRelayPathList())
                         .add(name)
                         .build());
-        timers.addSteps(message, copy);
+        receiveSteps(message);
         Step lastStep = message.getStepsList().getLast();
         hedge.setStreamVersion(lastStep.getVersion());
         deadline.recordSteps(message.getStepsCount(), lastStep.getClockMillis());
@@ -221,6 +239,59 @@ public final class ShardFollower {
         } else {
             selector.findBetterSource().ifPresent(this::followNode);
         }
+    }
+
+    private void receiveSteps(StepMessage message) {
+        long arrivalNanos = scope.getNanos();
+        timers.recordEcho(message, arrivalNanos);
+        for (int index = 0; index < message.getStepsCount(); index++) {
+            Step step = message.getSteps(index);
+            long ageNanos = timers.estimateAgeNanos(message, index);
+            boolean hasRows = !step.getRows().isEmpty();
+            receiveStep(step, arrivalNanos - ageNanos, () -> {
+                if (hasRows && copy.isComplete()) {
+                    timers.recordStep(ageNanos, scope.getNanos() - arrivalNanos);
+                }
+            });
+        }
+        if (scheduler != null && copy.isComplete()) {
+            reporter.sampleLoad(scheduler);
+        }
+    }
+
+    private void receiveSteps(List<Step> steps) {
+        steps.forEach(step -> receiveStep(step, scope.getNanos(), () -> {}));
+    }
+
+    /** Skips a step that the stream or its {@link StepHedge} has already supplied. */
+    private void receiveStep(Step step, long commitNanos, Runnable onApplied) {
+        if (step.getVersion() <= copy.getReceivedVersion()) {
+            return;
+        }
+        copy.receiveStep(step, commitNanos);
+        if (scheduler == null || !copy.isComplete()) {
+            copy.applyNextStep();
+            onApplied.run();
+            return;
+        }
+        copy.notifyWaiters();
+        scheduleApply(scheduler, step.getVersion(), onApplied);
+        while (copy.hasTooManyPendingSteps()) {
+            copy.applyNextStep();
+        }
+    }
+
+    private void scheduleApply(ApplyScheduler applyScheduler, long version, Runnable onApplied) {
+        applyScheduler.addTask(() -> {
+            // The copy may have been discarded since, which also drops its received steps.
+            while (!isStopped && !isWaiting && copy.getVersion() < Math.min(version, copy.getReceivedVersion())) {
+                copy.applyNextStep();
+                var _ = tryContinueFollowing();
+            }
+            if (copy.getVersion() >= version) {
+                onApplied.run();
+            }
+        });
     }
 
     /** Called after steps were added. Returns false if the copy cannot take further steps now. */
@@ -250,9 +321,13 @@ public final class ShardFollower {
             isWaiting = false;
             if (copy.isDiskBacklogged()) {
                 pauseFollowing(MemoryGuard.DISK_POLL_INTERVAL);
-            } else {
-                followSource();
+                return;
             }
+            if (scheduler != null) {
+                LongStream.rangeClosed(copy.getVersion() + 1, copy.getReceivedVersion())
+                        .forEach(version -> scheduleApply(scheduler, version, () -> {}));
+            }
+            followSource();
         });
     }
 
@@ -273,7 +348,7 @@ public final class ShardFollower {
         stream.close();
         var request = ReadStepsRequest.newBuilder()
                 .setShard(copy.getShard())
-                .setAfterVersion(copy.getVersion())
+                .setAfterVersion(copy.getReceivedVersion())
                 .setWithOptimizer(copy.hasOptimizerState())
                 .build();
         stream.getAttempt()
@@ -290,7 +365,7 @@ public final class ShardFollower {
             gapSinceNanos = OptionalLong.empty();
             leaveSource();
         } else {
-            response.getStepsList().forEach(copy::addStep);
+            receiveSteps(response.getStepsList());
             if (recordProgress()) {
                 followSource();
             }
@@ -311,16 +386,8 @@ public final class ShardFollower {
         if (!copy.isComplete()) {
             return;
         }
-        boolean isLate = copy.getVersion() < head;
-        if (isLate || reportedLate) {
-            var report = LagReport.newBuilder()
-                    .setShard(copy.getShard())
-                    .setReplica(name)
-                    .setVersion(copy.getVersion());
-            var _ = cluster.call(selector.getRoute().owner(), ShardMethods.REPORT_LAG, report.build(), CALL_TIMEOUT);
-        }
-        reportedLate = isLate;
-        if (!isLate) {
+        reporter.checkVersion(head);
+        if (copy.getReceivedVersion() >= head) {
             selector.recordTimelyStep();
             return;
         }

@@ -10,6 +10,7 @@ import dev.tuvalu.shard.proto.AwaitVersionRequest;
 import dev.tuvalu.shard.proto.AwaitVersionResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,9 @@ final class SourceProber {
 
     /** A node that reaches a version this long after another is behind it. */
     private static final Duration MAX_LAG = Duration.ofMillis(50);
+
+    /** The same on an overloaded replica, whose own queues delay steps, and for which a hedge or a change is further load. */
+    private static final Duration MAX_OVERLOADED_LAG = Duration.ofMillis(400);
 
     /** Added for each preceding source of the route, so that the preferred one of several is selected. */
     private static final Duration DELAY_PER_RANK = Duration.ofMillis(4);
@@ -44,6 +48,7 @@ final class SourceProber {
     private final SourceSelector selector;
     private final StepHedge hedge;
     private final EventLoop scope;
+    private final BooleanSupplier isOverloaded;
     private final Consumer<String> changeSource;
     private boolean isProbingBetterSource;
 
@@ -55,6 +60,7 @@ final class SourceProber {
             SourceSelector selector,
             StepHedge hedge,
             EventLoop scope,
+            BooleanSupplier isOverloaded,
             Consumer<String> changeSource) {
         this.name = name;
         this.cluster = cluster;
@@ -62,6 +68,7 @@ final class SourceProber {
         this.selector = selector;
         this.hedge = hedge;
         this.scope = scope;
+        this.isOverloaded = isOverloaded;
         this.changeSource = changeSource;
     }
 
@@ -71,7 +78,7 @@ final class SourceProber {
         for (String node : route.sources()) {
             if (!node.equals(selector.getSource()) && !route.isFallback(node)) {
                 scope.onComplete(
-                        awaitVersion(node, copy.getVersion() + 1, Timing.MIN_STREAM_TIMEOUT),
+                        awaitVersion(node, copy.getReceivedVersion() + 1, Timing.MIN_STREAM_TIMEOUT),
                         response -> compareVersion(node, response.getVersion()),
                         _ -> {});
             }
@@ -84,11 +91,15 @@ final class SourceProber {
         if (hedge.getStreamVersion() >= version || rank < 0 || node.equals(selector.getSource())) {
             return;
         }
+        boolean isBusy = isOverloaded.getAsBoolean();
         // After a change that has not helped, the copy's own link is the likelier cause.
-        if (selector.getChangeDelay().isZero() && !selector.getRoute().isFallback(node) && !copy.hasOptimizerState()) {
+        if (!isBusy
+                && selector.getChangeDelay().isZero()
+                && !selector.getRoute().isFallback(node)
+                && !copy.hasOptimizerState()) {
             hedge.startPolling(node);
         }
-        Duration delay = MAX_LAG.plus(DELAY_PER_RANK.multipliedBy(rank));
+        Duration delay = (isBusy ? MAX_OVERLOADED_LAG : MAX_LAG).plus(DELAY_PER_RANK.multipliedBy(rank));
         scope.schedule(
                 Comparators.max(Duration.ZERO, selector.getChangeDelay().minus(MAX_LAG)),
                 () -> awaitDelivery(node, version, delay, scope.getNanos(), 0));
@@ -114,7 +125,7 @@ final class SourceProber {
         LOGGER.info(
                 "Leaving a late source: shard={}, version={}, source={}, newSource={}",
                 copy.getShard(),
-                copy.getVersion(),
+                copy.getReceivedVersion(),
                 selector.getSource(),
                 node);
         selector.recordLateStep();
@@ -129,7 +140,7 @@ final class SourceProber {
     }
 
     private void probeRepeatedly(String node, int probeCount, Consumer<String> onCurrent) {
-        long version = copy.getVersion();
+        long version = copy.getReceivedVersion();
         isProbingBetterSource = true;
         scope.onComplete(
                 awaitVersion(node, version, MAX_LAG),

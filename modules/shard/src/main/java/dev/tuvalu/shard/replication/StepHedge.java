@@ -31,7 +31,7 @@ final class StepHedge {
         this.copy = copy;
         this.scope = scope;
         this.addSteps = addSteps;
-        this.streamVersion = copy.getVersion();
+        this.streamVersion = copy.getReceivedVersion();
     }
 
     /** Returns the version up to which the stream itself has delivered. The copy may be ahead of it. */
@@ -55,7 +55,7 @@ final class StepHedge {
     private void pollSteps(String node) {
         var request = AwaitVersionRequest.newBuilder()
                 .setShard(copy.getShard())
-                .setMinVersion(copy.getVersion() + 1)
+                .setMinVersion(copy.getReceivedVersion() + 1)
                 .setWithSteps(true)
                 .build();
         scope.onComplete(
@@ -64,7 +64,7 @@ final class StepHedge {
                     // This can end the scope, and with it the next poll.
                     addSteps.accept(response.getStepsList());
                     isPolling = response.getStepsCount() > 0
-                            && streamVersion < copy.getVersion()
+                            && streamVersion < copy.getReceivedVersion()
                             && scope.getNanos() - endNanos < 0;
                     if (isPolling) {
                         pollSteps(node);

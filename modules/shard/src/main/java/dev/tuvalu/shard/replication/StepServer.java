@@ -6,7 +6,6 @@ import dev.tuvalu.core.runtime.Timing;
 import dev.tuvalu.core.runtime.Transport;
 import dev.tuvalu.shard.ShardCopy;
 import dev.tuvalu.shard.ShardMethods;
-import dev.tuvalu.shard.ShardReadView;
 import dev.tuvalu.shard.StepPublisher;
 import dev.tuvalu.shard.proto.AwaitVersionRequest;
 import dev.tuvalu.shard.proto.AwaitVersionResponse;
@@ -45,16 +44,15 @@ public final class StepServer {
             return CompletableFuture.completedFuture(AwaitVersionResponse.getDefaultInstance());
         }
         // The window is confined to the copy's loop.
-        return copy.awaitReadView(readView -> readView.version() >= request.getMinVersion(), Timing.MIN_STREAM_TIMEOUT)
+        return copy.awaitReadView(_ -> copy.getReceivedVersion() >= request.getMinVersion(), Timing.MIN_STREAM_TIMEOUT)
                 .thenApplyAsync(
                         _ -> {
-                            ShardReadView readView = copy.getReadView();
                             return AwaitVersionResponse.newBuilder()
                                     .addAllSteps(
                                             request.getWithSteps()
                                                     ? copy.getPublisher().readSteps(request.getMinVersion() - 1)
                                                     : List.of())
-                                    .setVersion(readView == null ? 0 : readView.version())
+                                    .setVersion(copy.isComplete() ? copy.getReceivedVersion() : 0)
                                     .addAllRelayPath(copy.getPublisher().getRelayPath())
                                     .build();
                         },

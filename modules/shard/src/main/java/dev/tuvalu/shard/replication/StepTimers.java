@@ -1,8 +1,6 @@
 package dev.tuvalu.shard.replication;
 
 import dev.tuvalu.core.runtime.FreshnessStage;
-import dev.tuvalu.shard.ShardCopy;
-import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.shard.proto.StepMessage;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -28,25 +26,21 @@ final class StepTimers {
         previousRoundTripNanos = 0;
     }
 
-    /** Adds the message's steps to the copy, apart from those that a {@link StepHedge} has added. */
-    void addSteps(StepMessage message, ShardCopy copy) {
-        long arrivalNanos = copy.getLoop().getNanos();
+    void recordEcho(StepMessage message, long arrivalNanos) {
         if (message.hasEchoNanos()) {
             long roundTripNanos = Math.max(0, arrivalNanos - message.getEchoNanos());
             transitNanos = Math.min(previousRoundTripNanos, roundTripNanos) / 2;
             previousRoundTripNanos = roundTripNanos;
         }
-        for (int index = 0; index < message.getStepsCount(); index++) {
-            Step step = message.getSteps(index);
-            if (step.getVersion() <= copy.getVersion()) {
-                continue;
-            }
-            long ageNanos = transitNanos + TimeUnit.MICROSECONDS.toNanos(message.getStepAgeMicros(index));
-            copy.addStep(step, arrivalNanos - ageNanos);
-            if (copy.isComplete() && !step.getRows().isEmpty()) {
-                relayTimer.record(ageNanos, TimeUnit.NANOSECONDS);
-                applyTimer.record(copy.getLoop().getNanos() - arrivalNanos, TimeUnit.NANOSECONDS);
-            }
-        }
+    }
+
+    /** Returns the time from the commit of the step at {@code index} to the arrival of {@code message}. */
+    long estimateAgeNanos(StepMessage message, int index) {
+        return transitNanos + TimeUnit.MICROSECONDS.toNanos(message.getStepAgeMicros(index));
+    }
+
+    void recordStep(long ageNanos, long applyNanos) {
+        relayTimer.record(ageNanos, TimeUnit.NANOSECONDS);
+        applyTimer.record(applyNanos, TimeUnit.NANOSECONDS);
     }
 }

@@ -154,7 +154,7 @@ class ShardFollowerTest {
         copy.beginEmpty();
         copy.addStep(FIRST_STEP);
         ShardFollower follower =
-                followRoute(copy, new FollowRoute("owner", List.of("relay", "owner"), false, List.of()));
+                followRoute(copy, new FollowRoute("owner", List.of("relay", "owner"), false, List.of(), false));
 
         replicaProcess.throttleCpu(new CpuThrottle(ofMillis(5), ofMillis(50)));
         follower.expectVersion(2);

@@ -14,7 +14,7 @@ class SourceSelectorTest {
 
     @BeforeEach
     void setRoute() {
-        selector.updateRoute(new FollowRoute("owner", List.of("parent", "relay", "owner"), true, List.of()));
+        selector.updateRoute(new FollowRoute("owner", List.of("parent", "relay", "owner"), true, List.of(), false));
         selector.selectSource(selector.findBestSource());
     }
 
@@ -62,7 +62,7 @@ class SourceSelectorTest {
         }
         assertThat(selector.isFallback()).isTrue();
 
-        selector.updateRoute(new FollowRoute("owner", List.of("owner", "relay"), false, List.of()));
+        selector.updateRoute(new FollowRoute("owner", List.of("owner", "relay"), false, List.of(), false));
 
         assertThat(selector.findBetterSource()).contains("owner");
     }

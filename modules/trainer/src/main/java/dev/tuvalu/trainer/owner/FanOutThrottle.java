@@ -47,10 +47,19 @@ final class FanOutThrottle {
     }
 
     void recordReport(String replica, long version, long nowNanos) {
+        recordReport(replica, version, version < oldestCloseVersion, nowNanos);
+    }
+
+    /** Records a replica that counts as far behind whatever the size of its missing steps, because they have waited long. */
+    void recordLongWait(String replica, long version, long nowNanos) {
+        recordReport(replica, version, true, nowNanos);
+    }
+
+    private void recordReport(String replica, long version, boolean isBehind, long nowNanos) {
         Report previous = reports.remove(replica);
         long advancedNanos = previous == null || version > previous.version() ? nowNanos : previous.advancedNanos();
         boolean isAdvancing = nowNanos - advancedNanos <= MAX_STALL_NANOS;
-        var report = new Report(version, advancedNanos, nowNanos, isAdvancing && version < oldestCloseVersion);
+        var report = new Report(version, advancedNanos, nowNanos, isAdvancing && isBehind);
         reports.put(replica, report);
         behindCount += countBehind(report) - countBehind(previous);
     }

@@ -2,6 +2,7 @@ package dev.tuvalu.trainer.owner;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Comparators;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
@@ -78,6 +79,9 @@ final class ShardOwner {
     private final ShardClock clock;
     private final Checkpointer checkpointer;
     private final FanOutThrottle throttle;
+    private final StepPacer pacer = new StepPacer();
+    private final Supplier<Duration> maxApplyWait;
+    private final long maxPacedBytes;
     private final CutHold cutHold;
     private final RestoredRows restoredRows;
     private final Supplier<Duration> heartbeatInterval;
@@ -128,6 +132,8 @@ final class ShardOwner {
         this.clock = new ShardClock(lastStep.getClockMillis(), inbox.getAddedOffsets(), scope.getNanos());
         this.checkpointer = new Checkpointer(context, copy, writer, scope);
         this.throttle = new FanOutThrottle(copy.getWindowBytes());
+        this.maxApplyWait = context.node().liveConfig().followConfig(Timing::getMaxApplyWait);
+        this.maxPacedBytes = windowBytes / 4;
         this.cutHold = new CutHold(scope, inbox, this::isBuilderBusy, this::resumeDraining);
         this.restoredRows = new RestoredRows(context, copy, inbox);
         this.heartbeatInterval = context.node().liveConfig().followConfig(Timing::getHeartbeatInterval);
@@ -185,7 +191,17 @@ final class ShardOwner {
     }
 
     void recordLag(LagReport report) {
-        throttle.recordReport(report.getReplica(), report.getVersion(), scope.getNanos());
+        // Replicas begin to apply steps at the expense of scoring at half of maxApplyWait.
+        if (report.getOverloadWaitMillis() > maxApplyWait.get().toMillis() / 3) {
+            throttle.recordLongWait(report.getReplica(), report.getVersion(), scope.getNanos());
+        } else {
+            throttle.recordReport(report.getReplica(), report.getVersion(), scope.getNanos());
+        }
+        // The dense network's steps are small, and it learns less from fewer of them.
+        if (report.hasOverloadWaitMillis()
+                && copy.getShard() != context.getSchema().getDenseShard()) {
+            pacer.recordOverload(report.getReplica(), countReplicas(), scope.getNanos());
+        }
         updateThrottle();
         scheduleStep();
     }
@@ -209,12 +225,16 @@ final class ShardOwner {
         return read.result();
     }
 
+    private int countReplicas() {
+        return context.cluster().getView().getShard(copy.getShard()).getReplicasCount();
+    }
+
     private void updateThrottle() {
-        int replicaCount = context.cluster().getView().getShard(copy.getShard()).getReplicasCount();
         boolean isDiskBacklogged = copy.isDiskBacklogged();
         waitingForDisk = preparing || isDiskBacklogged;
-        inbox.setThrottled(
-                throttle.isThrottling(replicaCount, scope.getNanos()) || isDiskBacklogged || builder.isAtGrowthLimit());
+        inbox.setThrottled(throttle.isThrottling(countReplicas(), scope.getNanos())
+                || isDiskBacklogged
+                || builder.isAtGrowthLimit());
         drainInbox();
     }
 
@@ -252,7 +272,9 @@ final class ShardOwner {
         }
         boolean hasOperation = inbox.hasDueOperation();
         if (!eventPushNanos.isEmpty() || hasOperation) {
-            return trigger.getDueNanos(context.getTickInterval(), builder.isFull() || hasOperation);
+            boolean isFull = builder.isFull() || hasOperation;
+            long dueNanos = trigger.getDueNanos(context.getTickInterval(), isFull);
+            return isFull ? dueNanos : paceStep(dueNanos);
         }
         if (waitingForDisk || copy.isComputingDigest() || hasUncommittedFirstPush()) {
             return lastStepNanos + EARLY_STEP_INTERVAL.toNanos();
@@ -261,6 +283,22 @@ final class ShardOwner {
         return context.cluster()
                 .getClock()
                 .getNextTickNanos(lastStepNanos + heartbeatInterval.get().toNanos() / 4, heartbeatInterval.get());
+    }
+
+    /** Delays a step for the {@link StepPacer}, unless workers would pause. Each shard has its own phase, so replicas get no burst. */
+    private long paceStep(long dueNanos) {
+        Duration interval = Comparators.min(pacer.getInterval(scope.getNanos()), heartbeatInterval.get());
+        if (interval.compareTo(context.getTickInterval()) <= 0 || inbox.findMaxUncommittedBytes() > maxPacedBytes) {
+            return dueNanos;
+        }
+        long phaseNanos =
+                interval.toNanos() * copy.getShard() / context.getSchema().shardCount();
+        long pacedNanos = context.cluster()
+                        .getClock()
+                        .getNextTickNanos(lastStepNanos + interval.toNanos() / 4 - phaseNanos, interval)
+                + phaseNanos;
+        // Each push postpones the trigger's time, which therefore applies only after an idle period.
+        return eventPushNanos.getFirst() - pacedNanos > 0 ? dueNanos : pacedNanos;
     }
 
     /** After an outage, no copy reaches a barrier until every partition's watermark has advanced. */
