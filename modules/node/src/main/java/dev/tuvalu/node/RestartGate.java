@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /**
  * Keeps {@code /readyz} failing after a start until the copies that the restart has cost are back, so that a rolling restart does
  * not stop the last copy of a shard next. A trainer or a holder in a serving group can answer before that, from its peers' copies.
- * The gate opens for good, and at once if no peer is ready, as after an outage. Thread-safe.
+ * The gate opens for good, and at once if no peer works, as after an outage. Thread-safe.
  */
 final class RestartGate {
     private static final int MIN_COPY_COUNT = 2;
@@ -45,12 +45,18 @@ final class RestartGate {
         List<Member> peers = view.listMembers(self.getRole()).stream()
                 .filter(peer -> !peer.getName().equals(self.getName()) && !peer.getScorer() && !peer.getDraining())
                 .toList();
-        if (copyCount == 0 || peers.stream().noneMatch(Member::getReady)) {
+        Set<String> peerNames = peers.stream().map(Member::getName).collect(Collectors.toSet());
+        // Working trainers are not ready either while each loads a standby in place of this node's.
+        boolean hasWorkingPeers = peers.stream().anyMatch(Member::getReady)
+                || (isTrainer
+                        && placement.getShardsList().stream()
+                                .allMatch(
+                                        shard -> shard.getLoadedList().stream().anyMatch(peerNames::contains)));
+        if (copyCount == 0 || !hasWorkingPeers) {
             return true;
         }
         boolean lacksMemory = !(isTrainer ? placement.getStandbyError() : placement.getCapacityError()).isEmpty();
         int expectedCount = lacksMemory ? 1 : Math.min(MIN_COPY_COUNT, copyCount);
-        Set<String> peerNames = peers.stream().map(Member::getName).collect(Collectors.toSet());
         return IntStream.range(0, placement.getShardsCount()).allMatch(shard -> {
             long peerCopyCount = view.getShard(shard).getLoadedList().stream()
                     .filter(peerNames::contains)
