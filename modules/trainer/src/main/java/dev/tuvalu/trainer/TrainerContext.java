@@ -34,6 +34,7 @@ public record TrainerContext(
         Cluster cluster,
         Storage storage,
         TrainerSettings settings,
+        BacklogMonitor backlog,
         Supplier<ModelSettings> modelSettingsSupplier,
         IntFunction<FreshnessProof> proofsByShard,
         IntFunction<@Nullable ShardReadView> viewsByShard) {

@@ -62,6 +62,7 @@ public final class TrainerNode {
                 cluster,
                 storage,
                 TrainerSettings.fromConfig(node.config()),
+                new BacklogMonitor(node.getNanos()),
                 node.liveConfig().followConfig(ModelSettings::fromConfig),
                 this::getProof,
                 store::findReadView);
@@ -76,7 +77,7 @@ public final class TrainerNode {
     public void start() {
         reader.start();
         StepServer.registerAcceptor(node.transport(), store::findCopy);
-        SegmentServer.registerHandler(node, store);
+        SegmentServer.registerHandler(node, store, () -> context.backlog().getDonorFraction(node.getNanos()));
         quality.registerGauges(node.metrics());
         context.cluster().addListener(this::applyPlacement);
     }

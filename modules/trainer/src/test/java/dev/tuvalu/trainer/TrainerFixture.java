@@ -69,6 +69,7 @@ public final class TrainerFixture {
                 cluster,
                 process.getStorage(),
                 TrainerSettings.fromConfig(config),
+                new BacklogMonitor(node.getNanos()),
                 node.liveConfig().followConfig(ModelSettings::fromConfig),
                 _ -> new FreshnessProof(0, node.getNanos(), node.getNanos()),
                 _ -> null);

@@ -182,6 +182,7 @@ final class BatchPipeline {
             feed.removeEntry();
             if (queued.getEventCount() > 0) {
                 workerStage.record(startNanos - queued.arrivalNanos(), TimeUnit.NANOSECONDS);
+                context.backlog().recordEventWait(startNanos - queued.arrivalNanos(), startNanos);
             }
         }
         idleBatches.removeIf(idle -> !idle.modelSettings.equals(context.modelSettings()));
