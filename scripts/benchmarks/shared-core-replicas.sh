@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures scoring while it competes with steps and snapshots: six replicas in a relay tree share the two cores from
-# FIRST_CORE. The generator takes the next core, and the other nodes the next three. Each LOAD is EVENT_RATE:SCORE_RATE,
+# FIRST_CORE. The generator runs on the next four, and the other nodes on the last three. Each LOAD is EVENT_RATE:SCORE_RATE,
 # and with :restart a replica is killed and reloads during it. Requires jq and curl.
 #
 #   scripts/benchmarks/shared-core-replicas.sh FIRST_CORE LOAD...
@@ -36,7 +36,7 @@ start_cluster --replicas ${#replicas[@]} --set serving.relay_fanout=2 --set clus
 run_bench --rows "$rows" --event-rate 50000 --score-rate 3000 --warmup-seconds 20 --seconds 5 >/dev/null
 echo "Source changes in the preload: $(sum_metric tuvalu_follower_source_changes_total "${replicas[@]}")"
 pin_nodes '.role != "replica"' "$((first_core + 3))-$((first_core + 5))"
-taskset --cpu-list --pid $((first_core + 2)) $$ >/dev/null
+taskset --cpu-list --pid "$((first_core + 2))-$((first_core + 5))" $$ >/dev/null
 for load in "${@:2}"; do
   IFS=: read -r event_rate score_rate fault <<<"$load"
   pin_nodes '.role == "replica"' "$replica_cores"
