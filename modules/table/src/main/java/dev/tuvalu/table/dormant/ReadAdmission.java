@@ -10,8 +10,8 @@ final class ReadAdmission {
     /** Leaves the rest of a request's 50 ms to the variance, and to one refusal and its retry. */
     private static final Duration TARGET_LATENCY = Duration.ofMillis(10);
 
-    /** Absorbs the bursts of a disk that is slow but not overloaded. It is 32 ms of work at 3,000 reads per second. */
-    private static final int MIN_LIMIT = 96;
+    /** Absorbs the bursts of a disk that is slow but not overloaded. It is 43 ms of work at 3,000 reads per second. */
+    private static final int MIN_LIMIT = 128;
 
     /** About 10 ms of work for a solid-state disk. Only a disk that is in use earns a higher limit. */
     private static final int INITIAL_LIMIT = 512;

@@ -19,8 +19,13 @@ import java.util.Arrays;
  * free memory, so that uneven segments do not overfill the disks. Not thread-safe.
  */
 public final class DemotionSelector {
-    /** A table that has just filled its memory reaches its target before its segments reach their peaks. */
-    private static final int DEMOTIONS_PER_INSERTION = 8;
+    /**
+     * The rate at which a table that has just filled its memory approaches its target. At a lower one, many segments would reach their
+     * peaks together. See journal/first-demotion.md.
+     */
+    private static final double DEMOTIONS_PER_INSERTION = 1.5;
+
+    private static final double DEMOTIONS_PER_INSERTION_ABOVE_CAPACITY = 8;
 
     /**
      * Demoted rows are part of the step. Beyond one for each row that it inserts, a step demotes at most this size, however far the
@@ -52,7 +57,7 @@ public final class DemotionSelector {
     private int budget;
 
     private int insertedCount;
-    private long credit;
+    private double credit;
 
     /** Starts a step. With a {@code memoryCapacity} of {@code Long.MAX_VALUE}, it demotes nothing. */
     public void startStep(ShardTable table, KeyBatch keys, long memoryCapacity) {
@@ -105,18 +110,20 @@ public final class DemotionSelector {
         }
         long rowCount = store.getRowCount() + insertedCount - positions.getSize();
         boolean needsDisk = table.getDormantRowCount() > 0 || rowCount > share.rowCapacity();
-        credit = Math.min(credit, 0) + (long) DEMOTIONS_PER_INSERTION * insertedCount;
+        double rate = rowCount > share.rowCapacity() ? DEMOTIONS_PER_INSERTION_ABOVE_CAPACITY : DEMOTIONS_PER_INSERTION;
+        credit = Math.min(credit, 0) + rate * insertedCount;
         int peakCount = share.getPeakCount();
         double targetCount = share.getTargetCount() * growths.length;
         for (int segment = 0; segment < growths.length && rowCount > targetCount; segment++) {
             if (growths[segment] > 0 && countRows(segment) > peakCount) {
-                int maxCount = limitDemotions(reservedCounts[segment] + growths[segment], rowCount);
+                int maxCount = limitDemotions(segment, reservedCounts[segment] + growths[segment], rowCount);
                 rowCount -= demoteRows(table, segment, maxCount, tombstones, edit, clockMillis);
             }
         }
         while (needsDisk && credit > 0 && budget > 0 && rowCount > targetCount) {
+            int segment = findFullestSegment();
             int demotedCount = demoteRows(
-                    table, findFullestSegment(), limitDemotions(budget, rowCount), tombstones, edit, clockMillis);
+                    table, segment, limitDemotions(segment, budget, rowCount), tombstones, edit, clockMillis);
             if (demotedCount == 0) {
                 return;
             }
@@ -126,8 +133,9 @@ public final class DemotionSelector {
         }
     }
 
-    private int limitDemotions(int maxCount, long residentCount) {
-        return (int) Math.min(maxCount, residentCount - share.getMinResidentCount());
+    private int limitDemotions(int segment, int maxCount, long residentCount) {
+        int surplusCount = countRows(segment) - share.computeRetainedCount(residentCount);
+        return (int) Math.min(Math.min(maxCount, surplusCount), residentCount - share.getMinResidentCount());
     }
 
     /** Returns false if a further row would take the segment above its peak, and the budget allows it no demotion. */
@@ -181,9 +189,8 @@ public final class DemotionSelector {
         }
         Arrays.sort(idleOrder);
         RowShape shape = table.getLayout().getRowShape();
-        int targetCount = Math.min(maxCount, countRows(number) - share.getLowCount());
         int demotedCount = 0;
-        for (int rank = idleOrder.length - 1; rank >= 0 && demotedCount < targetCount; rank--) {
+        for (int rank = idleOrder.length - 1; rank >= 0 && demotedCount < maxCount; rank--) {
             int position = store.getPages().getPosition(number, (int) idleOrder[rank] & ((1 << ROW_INDEX_BITS) - 1));
             if (tombstones.selectRow(position)) {
                 edit.addRow(new StoredRows(

@@ -40,6 +40,15 @@ public record MemoryShare(long rowCapacity, int segmentCount, double demotedFrac
         return (int) (getMeanShare() * (1 - demotedFraction));
     }
 
+    /**
+     * Returns the rows that a demotion leaves in a segment of a shard with {@code residentCount} rows in memory. Near the capacity that
+     * exceeds {@link #getLowCount}, so that each segment has its turn before it reaches its peak.
+     */
+    int computeRetainedCount(long residentCount) {
+        double meanCount = (double) Math.min(residentCount, rowCapacity) / segmentCount;
+        return Math.max(getLowCount(), (int) (2 * meanCount - getPeakCount()));
+    }
+
     /** Returns the rows that a shard with full disks keeps in memory. The row capacity counts on them. */
     public long getMinResidentCount() {
         return (long) (rowCapacity * (1 - MAX_DEMOTED_FRACTION));
