@@ -142,7 +142,8 @@ public final class WarmUp {
     }
 
     private void sendScoreRequests(AdminService admin, MeterRegistry metrics) {
-        try (var workload = new ReplicaWorkload(schema, config)) {
+        try (var workload = new ReplicaWorkload(schema, config);
+                var dormantWorkload = new DormantWorkload(schema, config)) {
             callLoopbackServer(
                     new NodeServices(admin, null, workload, null),
                     new SyntheticRequests(schema)::drawScoreRequest,
@@ -150,6 +151,7 @@ public final class WarmUp {
                         while (admin.isReady() && hasNewRequests(metrics) && hasTimeLeft()) {
                             Uninterruptibles.sleepUninterruptibly(TRAFFIC_PAUSE);
                         }
+                        dormantWorkload.runRound();
                     });
         }
     }
