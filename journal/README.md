@@ -61,6 +61,8 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Dormant rows on local disks](dormant-rows.md)
 - [The end of memory](end-of-memory.md)
 - [The account of a process's memory](memory-account.md)
+- [The first demotion](first-demotion.md)
+- [Writing each log entry once](single-write.md)
 - [The active set](active-set.md)
 
 ## Replication and serving

@@ -58,4 +58,4 @@ admitted p99 of 41 and 37 ms, and training fell more than 5 s behind. That **mis
 
 - An owner's step waited 200 to 360 ms there, probably for a few reads behind the workers' pulls. The cache keeps no absent key, so a false positive of a filter is read twice.
 - Nodes that share a disk do not give training priority over scoring.
-- The first demotions have not been measured at the peak again.
+- [The first demotion](first-demotion.md) has later measurements.
