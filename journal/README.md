@@ -112,6 +112,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [The CPU time of a scoring request](scoring-path.md)
 - [A scorer's CPU time at 4,000 requests a second](scorer-cpu.md)
 - [A scoring request's CPU time in the client and the replica](scoring-cost.md)
+- [Admitting scoring calls by their wait](scoring-admission.md)
 - [Fewer bytes between trainers](trainer-bytes.md)
 - [Warming up the vector code](warm-up.md)
 - [JVM flags and start-up](jvm-flags.md)
