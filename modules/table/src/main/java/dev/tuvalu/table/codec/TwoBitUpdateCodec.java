@@ -84,21 +84,35 @@ record TwoBitUpdateCodec(int dimension) implements UpdateCodec {
     @Override
     public void applyUpdate(byte[] input, int offset, long weightsAddress) {
         int scale = SmallFloats.decodeValue(Byte.toUnsignedInt(input[offset]), SCALE_MANTISSA_BITS);
+        // The setup of the loops takes longer than the two words of the default dimension.
+        if (dimension == 2 * CODES_PER_WORD) {
+            applyWord(input, offset, 0, scale, weightsAddress);
+            applyWord(input, offset, CODES_PER_WORD, scale, weightsAddress);
+        } else {
+            applyCodes(input, offset, scale, weightsAddress);
+        }
+        RowFormat.addToWeight(weightsAddress, dimension, decodeBias(input[offset + Byte.BYTES]));
+    }
+
+    private void applyCodes(byte[] input, int offset, int scale, long weightsAddress) {
         int index = 0;
         for (int vectorBound = dimension & -CODES_PER_WORD; index != vectorBound; index += CODES_PER_WORD) {
-            long address = weightsAddress + (long) index * Short.BYTES;
-            UNPACKING_FACTORS
-                    .mul(Bytes.getShort(input, getWordOffset(offset, index)))
-                    .lanewise(LSHR, Short.SIZE - BITS)
-                    .mul((short) (2 * scale))
-                    .sub((short) (MAX_CODE * scale))
-                    .add(ShortVector.fromMemorySegment(SHORTS, NativeMemory.ADDRESS_SPACE, address, LITTLE_ENDIAN))
-                    .intoMemorySegment(NativeMemory.ADDRESS_SPACE, address, LITTLE_ENDIAN);
+            applyWord(input, offset, index, scale, weightsAddress);
         }
         for (; index < dimension; index++) {
             RowFormat.addToWeight(weightsAddress, index, decodeChange(readCode(input, offset, index), scale));
         }
-        RowFormat.addToWeight(weightsAddress, dimension, decodeBias(input[offset + Byte.BYTES]));
+    }
+
+    private static void applyWord(byte[] input, int offset, int index, int scale, long weightsAddress) {
+        long address = weightsAddress + (long) index * Short.BYTES;
+        UNPACKING_FACTORS
+                .mul(Bytes.getShort(input, getWordOffset(offset, index)))
+                .lanewise(LSHR, Short.SIZE - BITS)
+                .mul((short) (2 * scale))
+                .sub((short) (MAX_CODE * scale))
+                .add(ShortVector.fromMemorySegment(SHORTS, NativeMemory.ADDRESS_SPACE, address, LITTLE_ENDIAN))
+                .intoMemorySegment(NativeMemory.ADDRESS_SPACE, address, LITTLE_ENDIAN);
     }
 
     /** Writes the codes of {@code update}, and returns their scale in the unit of {@code update * factor}. */
