@@ -113,6 +113,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [A scorer's CPU time at 4,000 requests a second](scorer-cpu.md)
 - [A scoring request's CPU time in the client and the replica](scoring-cost.md)
 - [Admitting scoring calls by their wait](scoring-admission.md)
+- [A replica's CPU time at the peak](replica-cpu.md)
 - [Fewer bytes between trainers](trainer-bytes.md)
 - [Warming up the vector code](warm-up.md)
 - [JVM flags and start-up](jvm-flags.md)

@@ -68,6 +68,23 @@ The unreleased work had a hash index per reading thread and shard for that case.
 
 Protobuf's getter of an absent map allocates three objects, and the ranker called it for each candidate of a user with demotions. At 5,000 requests/s, those maps fell from 16 to 1.5 MB/s, of about 70. The CPU time that this saves was not measurable.
 
+### Whole processes, and the viral row
+
+One earlier run with a viral row had a scoring p99 of 64 ms, while its generator was 58 ms late. That did not repeat. The builds alternated on a 32-core VM that ran nothing else:
+
+```sh
+scripts/benchmarks/cases.sh '--replicas 3' '--rows 5000000 --seconds 12 --warmup-seconds 22' \
+  '--event-rate 1000000 --score-rate 15000 --viral-rate 500000 --popularity shifting'
+```
+
+| | Before | After |
+|---|---|---|
+| Scoring p99, ms | 10, 7.9, 7.0 | 7.9, 6.8, 7.5 |
+| Cores of the three replicas | 3.4, 3.2, 3.4 | 3.2, 3.3, 3.3 |
+
+With such small steps, the CPU time differs by less than its noise. One pair of runs on six shared cores, which could not sustain 300,000 events/s, was worse afterwards: 0.57 cores of scoring threads instead of 0.48, with a backlog of 20 s instead of 2.5.
+It was not repeated.
+
 ## What gained nothing
 
 | Attempt | Result |
