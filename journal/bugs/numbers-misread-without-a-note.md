@@ -8,9 +8,9 @@
 
 - `AmbiguousNumbers` notes a value that equals a numeric `--null` in another notation, except in a list. It also notes a column of numbers in which every point fits a thousands separator,
   if the file has semicolons or the column also has an integer.
-- A duration has no note. A parser of the stored Arrow schema found the tester's column, but was dropped: reading FlatBuffers belongs to the library `arrow-format`, which has not been tried.
+- `ArrowDurations` reads the stored Arrow schema with `arrow-format`, which adds 230 kB to the distribution. A note names each used duration and its unit, also in a struct, list or map.
 
 **Cost.** One search for a point per number, until its column has a certain decimal point. With a numeric `--null`, each value is parsed once more. Neither was timed.
 
-**Tests.** `NumericColumnsTest.notesAnotherNotationOfANullNumber` and `notesAColumnWhosePointsMayBeThousandsSeparators`. Expected to fail: `nullNumberMatchesInEveryNotation`,
-`readsThousandsSeparatorsAmongSemicolons` and `ParquetRecordReaderTest.reportsAUsedColumnWhoseArrowTypeIsADuration`.
+**Tests.** `NumericColumnsTest.notesAnotherNotationOfANullNumber` and `notesAColumnWhosePointsMayBeThousandsSeparators`, `ArrowDurationsTest` and `ParquetRecordReaderTest.reportsAUsedColumnWhoseArrowTypeIsADuration`.
+Expected to fail: `nullNumberMatchesInEveryNotation` and `readsThousandsSeparatorsAmongSemicolons`.

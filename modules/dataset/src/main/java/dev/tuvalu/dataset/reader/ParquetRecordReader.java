@@ -14,6 +14,7 @@ import dev.hardwood.row.PqMap;
 import dev.hardwood.row.StructAccessor;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
+import dev.tuvalu.dataset.Notices;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -102,6 +103,26 @@ final class ParquetRecordReader implements RecordReader {
             file.close();
             Throwables.throwIfInstanceOf(error, IOException.class);
             throw createReadError(path, error);
+        }
+    }
+
+    /** Notes each used column that is a duration. Its values stay as stored, because a replay's identity depends on them. */
+    void recordDurations(Notices notices) {
+        Map<List<String>, String> units =
+                ArrowDurations.readUnits(file.getFileMetaData().keyValueMetadata());
+        for (int column = 0; column < nodes.length; column++) {
+            SchemaNode node = nodes[column];
+            if (node == null) {
+                continue;
+            }
+            String structName = structNamesByColumn.get(column);
+            String unit = units.get(structName == null ? List.of(node.name()) : List.of(structName, node.name()));
+            if (unit != null) {
+                notices.recordOccurrence(
+                        "files in which %s is a duration, which is read as a number of %s"
+                                .formatted(columns.getName(column), unit),
+                        path::toString);
+            }
         }
     }
 

@@ -42,7 +42,9 @@ record RecordReaderFactory(RecordType type, InputOptions options, Notices notice
         InputStream rawContent = new BufferedInputStream(progress.countBytes(bytes), BUFFER_BYTES);
         if (InputFiles.isRegularFile(path) && isParquet(peekSignature(rawContent))) {
             checkNoHeaderOption(fileName, "Parquet");
-            return ParquetRecordReader.openFile(path, type.getColumns());
+            ParquetRecordReader reader = ParquetRecordReader.openFile(path, type.getColumns());
+            reader.recordDurations(notices);
+            return reader;
         }
         byte[] signature;
         BufferedReader text;

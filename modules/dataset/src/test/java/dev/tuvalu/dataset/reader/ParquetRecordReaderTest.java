@@ -27,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixtures come from another implementation of the format, through {@code parquet/generate.py}. */
 class ParquetRecordReaderTest {
@@ -174,7 +173,6 @@ class ParquetRecordReaderTest {
 
     /** Changes the type of the column "user" in a fixture's stored Arrow schema, which alone identifies a duration. */
     @Test
-    @ExpectedToFail(value = "The reader ignores the stored Arrow schema", withExceptions = AssertionError.class)
     void reportsAUsedColumnWhoseArrowTypeIsADuration() throws IOException {
         int userTypeOffset = 327;
         byte durationTypeId = 18;
