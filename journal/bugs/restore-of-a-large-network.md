@@ -7,6 +7,7 @@
   Sending the network in parts was rejected: a step has the whole network anyway, and the parts would have needed a new stored format.
 - **Limits:** An ingest node of the previous release still refuses such a message, so restore such a model after the last one is replaced.
   A trainer needs heap for four copies of the network per worker, and for about twelve more during a restore. At 59 MiB, one trainer with four workers and 2 GiB ran out of heap in three of four restores.
+  One run with two trainers timed out on an overloaded machine, whose storage nodes could not deliver the entry in time. Both restores of 33 MiB succeeded.
   Counting the network in the batches in flight changed nothing, because such a schema already has one per worker.
 - **Cost:** A call with the scope `admin` can have 60 MiB in place of 32.
 - **Tests:** `RestoreTest.restoresADenseNetworkThatExceedsOneMessage` and `ConfigurationTest.refusesADenseNetworkThatExceedsALogEntry`.

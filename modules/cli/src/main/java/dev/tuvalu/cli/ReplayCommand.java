@@ -43,7 +43,7 @@ final class ReplayCommand extends Subcommand {
     @Option(
             names = "--allow-lost-offsets",
             description = "Starts at the first event where the cluster may have lost or removed this replay's offset,"
-                    + " and sends lost events that some shards may have trained.")
+                    + " and sends events that may have been trained.")
     private boolean allowsLostOffsets;
 
     @Option(

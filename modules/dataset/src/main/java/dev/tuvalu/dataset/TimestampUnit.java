@@ -51,6 +51,12 @@ public enum TimestampUnit {
         return Math.floorDiv(convertToMicros(timestamp), 1000);
     }
 
+    /** Exact for the years 1678 to 2261. */
+    public long convertToNanos(EventTimestamp timestamp) {
+        long nanosPerUnit = (long) (1e9 / countPerSecond);
+        return timestamp.wholePart() * nanosPerUnit + timestamp.fractionDigits() / (long) countPerSecond;
+    }
+
     public long convertToMicros(double timestamp) {
         return Math.round(timestamp * (1e6 / countPerSecond));
     }

@@ -2,7 +2,6 @@ package dev.tuvalu.replay;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
-import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.dataset.Event;
 import dev.tuvalu.dataset.sort.SortedEvents;
 import dev.tuvalu.replay.StripeSender.Entry;
@@ -30,7 +29,7 @@ public final class FileReplayer {
      * @param replayId distinguishes deliberate repetitions of one input
      * @param eventsPerSecond limits the sending rate; may be infinite
      * @param allowsLostOffsets whether a source starts at the first event although its offset may have been lost, and
-     *     whether lost events are sent although some shards may have trained them
+     *     whether lost events are sent although some shards may have trained them, as well as an input that may repeat another replay
      * @param allowsUnrecordedDeletions whether events are sent although they are older than the record of deletions
      */
     public record Options(
@@ -89,7 +88,7 @@ public final class FileReplayer {
 
     /** Returns once all events are acknowledged. */
     public static Result replayEvents(SortedEvents history, Options options, ReplayCluster cluster) throws IOException {
-        ReplayIdentity identity = selectIdentity(history, options.replayId(), cluster);
+        ReplayIdentity identity = new IdentitySelector(history, options, cluster.listSources()).selectIdentity();
         var offsets = new ReplayOffsets(cluster, history.getSchema(), identity);
         offsets.readSources();
         var gaps = new GapSender(identity, offsets, options);
@@ -131,65 +130,6 @@ public final class FileReplayer {
                 executor.shutdownNow();
             }
         }
-    }
-
-    /** A restored snapshot may hold the offsets of a replay into a cluster that lacked the last features. */
-    private static ReplayIdentity selectIdentity(SortedEvents history, String replayId, ReplayCluster cluster)
-            throws IOException {
-        int maxFeatureCount = history.getSchema().features().size();
-        ReplayIdentity current = ReplayIdentity.computeIdentity(history, replayId, maxFeatureCount);
-        List<Source> sources = cluster.listSources().getSourcesList();
-        for (int featureCount = maxFeatureCount; featureCount > 0; featureCount--) {
-            String prefix = ReplayIdentity.formatPrefix(current.endOffset(), featureCount);
-            if (sources.stream().anyMatch(source -> source.getName().startsWith(prefix))) {
-                ReplayIdentity candidate = featureCount == maxFeatureCount
-                        ? current
-                        : ReplayIdentity.computeIdentity(history, replayId, featureCount);
-                List<Source> ownSources = sources.stream()
-                        .filter(source -> candidate.sourceNames().contains(source.getName()))
-                        .toList();
-                if (!ownSources.isEmpty()) {
-                    return selectUserFeature(history, replayId, featureCount, candidate, ownSources);
-                }
-            }
-        }
-        return current;
-    }
-
-    /** A replay keeps the stripes with which it started, also under another release or another responsive feature. The stored checksum identifies them. */
-    private static ReplayIdentity selectUserFeature(
-            SortedEvents history, String replayId, int featureCount, ReplayIdentity preferred, List<Source> sources)
-            throws IOException {
-        List<Integer> userFeatures =
-                ReplayIdentity.listUserFeatures(history.getSchema().features().subList(0, featureCount));
-        List<Integer> checksums = sources.stream()
-                .filter(source -> source.hasEpoch() && source.getOffset() > 0)
-                .map(Source::getEpoch)
-                .toList();
-        if (checksums.isEmpty()
-                && preferred.userFeature()
-                        != ReplayIdentity.findFirstSingleId(
-                                history.getSchema().features().subList(0, featureCount))
-                && sources.stream()
-                                .mapToLong(source -> Math.max(source.getOffset(), ReplayIdentity.FIRST_OFFSET))
-                                .distinct()
-                                .count()
-                        > 1) {
-            throw new IOException(
-                    "No event was sent. \"tuvalu sources --set\" has given this replay's sources different offsets, and their events depend on"
-                            + " the release that started it. Set all of them to one offset");
-        }
-        if (checksums.isEmpty() || checksums.contains(preferred.orderChecksum())) {
-            return preferred;
-        }
-        for (int userFeature : userFeatures.subList(1, userFeatures.size())) {
-            ReplayIdentity candidate = ReplayIdentity.computeIdentity(history, replayId, featureCount, userFeature);
-            if (checksums.contains(candidate.orderChecksum())) {
-                return candidate;
-            }
-        }
-        // ReplayOffsets refuses this one, unless the replay is finished.
-        return preferred;
     }
 
     private Result sendRows(SortedEvents history) throws IOException {

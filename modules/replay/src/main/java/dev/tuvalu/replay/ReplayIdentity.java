@@ -1,6 +1,5 @@
 package dev.tuvalu.replay;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -9,13 +8,17 @@ import dev.tuvalu.api.ReplayGap;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.dataset.Event;
+import dev.tuvalu.dataset.TimestampUnit;
 import dev.tuvalu.dataset.sort.SortedEvents;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the sources of a replay from its rows. Clusters and snapshots store the result, so a change of any hash or
@@ -29,9 +32,24 @@ import java.util.stream.Stream;
  * @param orderChecksum covers the order of the rows and their stripes, on which the meaning of an offset depends
  * @param firstTimestampMillis {@link Long#MIN_VALUE} if the rows have no timestamps
  * @param userFeature the index of the feature whose ID selects a row's stripe, or -1
+ * @param hasNanoseconds whether some timestamp is no whole microsecond, so that {@code HASH} depends on its unit
  */
 record ReplayIdentity(
-        List<String> sourceNames, long endOffset, int orderChecksum, long firstTimestampMillis, int userFeature) {
+        List<String> sourceNames,
+        long endOffset,
+        int orderChecksum,
+        long firstTimestampMillis,
+        int userFeature,
+        boolean hasNanoseconds,
+        InputSummary summary) {
+    /**
+     * The part of a row that the hashes cover, as another schema or notation would have read it.
+     *
+     * @param features ascending indexes into the schema's features
+     * @param timestampUnit the unit in which a timestamp is rounded to a float64; null for that of the input
+     */
+    record Projection(List<Integer> features, @Nullable TimestampUnit timestampUnit) {}
+
     /** Offset 0 belongs to the batch that starts a source. */
     static final long FIRST_OFFSET = 1;
 
@@ -44,56 +62,64 @@ record ReplayIdentity(
     private static final int ROUTING_MODULUS = 3 * 5 * 7 * 16;
 
     /**
-     * Lists the values of {@code userFeature} with which a replay of {@code features} can have been started. A new one uses the first: the user of the
-     * reaction to skips, or else that of {@link #findFirstSingleId}.
+     * Lists the values of {@code userFeature} with which a replay of the features at {@code indexes} can have been started. A new one uses the
+     * first: the user of the reaction to skips, or else that of {@link #findFirstSingleId}.
      */
-    static List<Integer> listUserFeatures(List<Topology.Feature> features) {
-        List<Integer> requestSide = IntStream.range(0, features.size())
+    static List<Integer> listUserFeatures(List<Topology.Feature> features, List<Integer> indexes) {
+        List<Integer> requestSide = indexes.stream()
                 .filter(index -> features.get(index).getRequestSide()
                         && !features.get(index).getNumeric())
-                .boxed()
                 .toList();
         return Streams.concat(
                         requestSide.stream().filter(index -> features.get(index).getResponsive()),
-                        Stream.of(findFirstSingleId(features)),
+                        Stream.of(findFirstSingleId(features, indexes)),
                         requestSide.stream())
                 .distinct()
                 .toList();
     }
 
     /** Returns the first request-side ID that is not a list, or -1. It was the {@code userFeature} of release 0.2.0. */
-    static int findFirstSingleId(List<Topology.Feature> features) {
-        return Iterables.indexOf(
-                features, feature -> feature.getRequestSide() && !feature.getNumeric() && feature.getMaxIds() == 0);
+    static int findFirstSingleId(List<Topology.Feature> features, List<Integer> indexes) {
+        return indexes.stream()
+                .filter(index -> features.get(index).getRequestSide()
+                        && !features.get(index).getNumeric()
+                        && features.get(index).getMaxIds() == 0)
+                .findFirst()
+                .orElse(-1);
     }
 
-    /** Returns the identity of a new replay. It ignores the features from {@code featureCount} on, as a cluster without them would. */
-    static ReplayIdentity computeIdentity(SortedEvents history, String replayId, int featureCount) throws IOException {
-        return computeIdentity(
-                history,
-                replayId,
-                featureCount,
-                listUserFeatures(history.getSchema().features().subList(0, featureCount))
-                        .getFirst());
-    }
-
-    /** Makes one pass. {@code userFeature} changes the stripes and the checksum, but not the sources' names. */
-    static ReplayIdentity computeIdentity(SortedEvents history, String replayId, int featureCount, int userFeature)
+    /**
+     * Makes one pass. {@code userFeature} changes the stripes and the checksum, but not the sources' names.
+     *
+     * @param onSampleHash gets each value that {@link InputSummary.Sampler#addRow} returns
+     */
+    static ReplayIdentity computeIdentity(
+            SortedEvents history, String replayId, Projection projection, int userFeature, LongConsumer onSampleHash)
             throws IOException {
-        List<Topology.Feature> features = history.getSchema().features().subList(0, featureCount);
-        var rows = new RowHasher(history, features, userFeature);
-        history.forEachRow("Hashing", rows::addRow);
+        var rows = new RowHasher(history, projection, userFeature);
+        history.forEachRow("Hashing", row -> onSampleHash.accept(rows.addRow(row)));
         long endOffset = FIRST_OFFSET + rows.rowCount;
-        String prefix = formatPrefix(endOffset, featureCount) + rows.computeHash(replayId) + "/";
+        String prefix = ReplayGap.SOURCE_PREFIX + endOffset + "/"
+                + projection.features().size() + "/" + rows.computeHash(replayId) + "/";
         List<String> names = IntStream.range(
                         0, (int) Math.min(MAX_STRIPE_COUNT, Math.ceilDiv(rows.rowCount, ROWS_PER_STRIPE)))
                 .mapToObj(stripe -> findSourceName(prefix, stripe))
                 .toList();
-        return new ReplayIdentity(names, endOffset, rows.order.hash().asInt(), rows.firstTimestampMillis, userFeature);
-    }
-
-    static String formatPrefix(long endOffset, int featureCount) {
-        return ReplayGap.SOURCE_PREFIX + endOffset + "/" + featureCount + "/";
+        var summary = new InputSummary(
+                InputSummary.hashName(replayId),
+                projection.features().stream()
+                        .map(index ->
+                                InputSummary.hashName(rows.features.get(index).getName()))
+                        .toList(),
+                rows.sampler.listSamples());
+        return new ReplayIdentity(
+                names,
+                endOffset,
+                rows.order.hash().asInt(),
+                rows.firstTimestampMillis,
+                userFeature,
+                rows.hasNanoseconds,
+                summary);
     }
 
     /** A user's rows share a stripe, and so reach one worker in their order. */
@@ -126,32 +152,51 @@ record ReplayIdentity(
         private final SortedEvents history;
         private final List<Topology.Feature> features;
         private final int[] featuresByName;
+        private final @Nullable TimestampUnit timestampUnit;
         private final int userFeature;
+        private final InputSummary.Sampler sampler;
         private final Hasher order = Hashing.murmur3_128().newHasher();
         private long lowSum;
         private long highSum;
         private long rowCount;
         private long firstTimestampMillis = Long.MIN_VALUE;
+        private boolean hasNanoseconds;
 
-        RowHasher(SortedEvents history, List<Topology.Feature> features, int userFeature) {
+        RowHasher(SortedEvents history, Projection projection, int userFeature) {
             this.history = history;
-            this.features = features;
             this.userFeature = userFeature;
-            featuresByName = IntStream.range(0, features.size())
-                    .boxed()
+            features = history.getSchema().features();
+            timestampUnit = projection.timestampUnit();
+            sampler = new InputSummary.Sampler(history.getSummary());
+            featuresByName = projection.features().stream()
                     .sorted(Comparator.comparing(index -> features.get(index).getName()))
                     .mapToInt(Integer::intValue)
                     .toArray();
         }
 
-        void addRow(Event row) {
+        /** Returns the row's sample hash, which is equal in every notation of its timestamp. */
+        long addRow(Event row) {
             if (rowCount == 0 && row.hasTimestamp()) {
                 firstTimestampMillis = history.getTimestampMillis(row);
             }
-            ByteBuffer hash = ByteBuffer.wrap(hashRow(row));
+            long nanos = row.hasTimestamp() ? history.getTimestampNanos(row) : 0;
+            long roundedMicros = row.hasTimestamp() ? roundToMicros(row, nanos) : 0;
+            long exactMicros = Math.floorDiv(nanos, 1000);
+            hasNanoseconds |= nanos % 1000 != 0;
+            ByteBuffer hash = hashRow(row, roundedMicros);
             lowSum += hash.getLong(0);
             highSum += hash.getLong(Long.BYTES);
-            order.putLong(hash.getLong(0)).putLong(getStripeKey(row, FIRST_OFFSET + rowCount++, userFeature));
+            long offset = FIRST_OFFSET + rowCount++;
+            order.putLong(hash.getLong(0)).putLong(getStripeKey(row, offset, userFeature));
+            return sampler.addRow(offset, (roundedMicros == exactMicros ? hash : hashRow(row, exactMicros)).getLong(0));
+        }
+
+        private long roundToMicros(Event row, long nanos) {
+            return timestampUnit == null
+                    ? history.getTimestampMicros(row)
+                    : timestampUnit.convertToMicros(timestampUnit
+                            .convertFromSeconds(BigDecimal.valueOf(nanos, 9))
+                            .doubleValue());
         }
 
         String computeHash(String replayId) {
@@ -162,10 +207,10 @@ record ReplayIdentity(
             return hasher.putUnencodedChars(replayId).hash().toString();
         }
 
-        private byte[] hashRow(Event row) {
+        private ByteBuffer hashRow(Event row, long timestampMicros) {
             Hasher hasher = Hashing.murmur3_128().newHasher();
             if (row.hasTimestamp()) {
-                hasher.putLong(history.getTimestampMicros(row));
+                hasher.putLong(timestampMicros);
             }
             for (int feature : featuresByName) {
                 int start = row.getIdStart(feature);
@@ -191,7 +236,7 @@ record ReplayIdentity(
                 }
                 hasher.putBoolean(outcome.details().late());
             }
-            return hasher.putFloat(outcome.weight()).hash().asBytes();
+            return ByteBuffer.wrap(hasher.putFloat(outcome.weight()).hash().asBytes());
         }
     }
 }

@@ -90,12 +90,16 @@ final class ReplayOffsets {
     }
 
     private void startSource(String name) throws IOException {
+        var range = SourceRange.newBuilder()
+                .setName(name)
+                .setEndOffset(FIRST_OFFSET)
+                .setEpoch(identity.orderChecksum());
+        if (name.equals(identity.sourceNames().getFirst())) {
+            range.setState(identity.summary().encodeState()).setStateSurvivesRewind(true);
+        }
         try {
             cluster.sendBatch(EventEncoder.encodeEvents(schema, List.of())
-                    .setSource(SourceRange.newBuilder()
-                            .setName(name)
-                            .setEndOffset(FIRST_OFFSET)
-                            .setEpoch(identity.orderChecksum()))
+                    .setSource(range)
                     .build());
         } catch (TuvaluException error) {
             if (error.getCode() != ErrorCode.TOO_LARGE) {

@@ -108,9 +108,11 @@ final class FakeCluster implements ReplayCluster {
     }
 
     private void setOffset(SourceRange range, long offset) {
+        Source previous = sources.getOrDefault(range.getName(), Source.getDefaultInstance());
         sources.put(
                 range.getName(),
                 Source.newBuilder()
+                        .setState(range.hasState() ? range.getState() : previous.getState())
                         .setName(range.getName())
                         .setOffset(offset)
                         .setEpoch(range.getEpoch())

@@ -3,7 +3,6 @@ package dev.tuvalu.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchIOException;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableMultiset;
@@ -27,11 +26,11 @@ import dev.tuvalu.dataset.InputOptions;
 import dev.tuvalu.dataset.sort.SortedEvents;
 import dev.tuvalu.replay.FileReplayer.Result;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +48,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileReplayerTest {
     /** Has three stripes, which fill their queues. */
@@ -233,8 +231,12 @@ class FileReplayerTest {
     }
 
     @Test
-    void countsAnotherFileWithSamePrefix() throws IOException {
+    void countsAnotherFileWithSamePrefixOnlyUnderAnotherReplayId() throws IOException {
         replayTexts(REPEATED_EVENTS);
+        assertThatIOException()
+                .isThrownBy(() -> replayTexts(REPEATED_EVENTS + "2,skip\n"))
+                .withMessageContaining("--replay-id");
+        replayId = "second";
         replayTexts(REPEATED_EVENTS + "2,skip\n");
 
         assertThat(cluster.listUsers()).hasSize(4_401);
@@ -598,44 +600,119 @@ class FileReplayerTest {
         assertThatIOException().isThrownBy(() -> replayTexts(events)).withMessageContaining("one offset");
     }
 
-    @Test
-    @ExpectedToFail(value = "Only appended features keep a replay's identity", withExceptions = AssertionError.class)
-    void repetitionAfterAnInsertedFeatureTrainsNothingAgain() throws IOException {
-        String text = "user,clip,action\n1,7,skip\n";
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repetitionAfterAnInsertedFeatureTrainsNothingAgain(boolean isOfPreviousRelease) throws IOException {
+        String text = formatRows("user,clip,author,action", EVENT_COUNT, user -> user + ",7,3,skip");
         features = List.of("user", "clip");
-        replayTexts(text);
-        features = List.of("user", OPTIONAL_FEATURE, "clip");
+        interruptReplay(10_000, text);
+        removeSummariesIf(isOfPreviousRelease);
+        features = List.of("author", "user", OPTIONAL_FEATURE, "clip");
 
         replayTexts(text);
 
-        assertThat(cluster.listUsers()).containsExactly(1L);
+        assertThat(replayTexts(text)).isEqualTo(Result.EMPTY);
+        assertEachUserWasSavedOnce();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The identity has float64 timestamps, whose rounding depends on their unit",
-            withExceptions = AssertionError.class)
-    void recognizesEqualNanosecondsInAnotherNotation() throws IOException {
-        LongFunction<Long> computeNanos = user -> START_MILLIS * 1_000_000 + user * 1_000_000_007;
-        String header = "timestamp,user,action";
-        replayTexts(formatRows(header, 200, user -> computeNanos.apply(user) + "," + user + ",skip"));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recognizesEqualNanosecondsInAnotherNotation(boolean isOfPreviousRelease) throws IOException {
+        List<LongFunction<Object>> notations = List.of(
+                nanos -> nanos,
+                Instant.EPOCH::plusNanos,
+                nanos -> BigDecimal.valueOf(nanos, 3),
+                nanos -> BigDecimal.valueOf(nanos, 9));
+        List<String> texts = notations.stream()
+                .map(notation -> formatRows(
+                        "timestamp,user,action",
+                        1_000,
+                        user -> notation.apply(START_MILLIS * 1_000_000 + user * 1_000_000_007) + "," + user + ",skip"))
+                .toList();
 
-        replayTexts(formatRows(
-                header, 200, user -> Instant.EPOCH.plusNanos(computeNanos.apply(user)) + "," + user + ",skip"));
+        for (String firstText : texts) {
+            cluster.sources.clear();
+            cluster.batches.clear();
+            interruptReplay(500, firstText);
+            removeSummariesIf(isOfPreviousRelease);
+            for (String text : texts.reversed()) {
+                replayTexts(text);
+            }
 
-        assertThat(cluster.listUsers().size()).isEqualTo(200);
+            assertThat(cluster.listUsers()).isEqualTo(listUsersBelow(1_000));
+        }
     }
 
-    @Test
-    @ExpectedToFail(value = "An input with one changed row is another replay", withExceptions = AssertionError.class)
-    void interruptedReplayTrainsNothingAgainAfterAnUnsentRowHasChanged() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void interruptedReplayTrainsNothingAgainAfterAnUnsentRowHasChanged(boolean isOfPreviousRelease) throws IOException {
         String text = formatRows("user,action", 1_000, user -> user + ",skip");
         interruptReplay(500, text);
+        removeSummariesIf(isOfPreviousRelease);
 
-        // A refusal is correct too.
-        var _ = catchIOException(() -> replayTexts(text.replace("999,skip", "999,like")));
+        assertThatIOException()
+                .isThrownBy(() -> replayTexts(text.replace("999,skip", "999,like")))
+                .withMessageContaining("No event was sent");
+        replayTexts(text);
 
-        assertThat(Collections.frequency(cluster.listUsers(), 0L)).isEqualTo(1);
+        assertThat(cluster.listUsers()).isEqualTo(listUsersBelow(1_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"timestamp_ms", "unused"})
+    void refusesAFinishedInputWithAChangedRemovedOrAddedRow(String firstColumn) throws IOException {
+        String text =
+                formatRows(firstColumn + ",user,action", 1_000, user -> (START_MILLIS + user) + "," + user + ",skip");
+        replayTexts(text);
+
+        for (String changed : List.of(
+                text.replace(",0,skip", ",0,like"),
+                text.replace(START_MILLIS + ",0,skip\n", ""),
+                text + START_MILLIS + ",5000,skip\n")) {
+            assertThatIOException().isThrownBy(() -> replayTexts(changed)).withMessageContaining("--replay-id");
+        }
+
+        assertThat(cluster.listUsers()).isEqualTo(listUsersBelow(1_000));
+    }
+
+    @Test
+    void trainsAnotherInputOfEqualLengthAndEqualRowsBesideAnUnfinishedReplay() throws IOException {
+        var random = new Random(1);
+        LongFunction<String> drawRow = _ -> random.nextInt(10) + ",skip";
+        interruptReplay(500, formatRows("user,action", 1_000, drawRow));
+
+        assertThat(replayTexts(formatRows("user,action", 1_000, drawRow)).savedCount())
+                .isEqualTo(1_000);
+    }
+
+    @Test
+    void trainsTheUnsentRemainderOfAnInterruptedInput() throws IOException {
+        interruptReplay(500, formatRows("user,action", 1_000, user -> user + ",skip"));
+
+        replayTexts(formatRows("user,action", 500, row -> (500 + row) + ",skip"));
+
+        assertThat(cluster.listUsers()).isEqualTo(listUsersBelow(1_000));
+    }
+
+    @Test
+    void refusesAnInputThatAReplayOfThePreviousReleaseMayHaveHadWithUnknownFeatures() throws IOException {
+        String text = "user,clip,a,b,c,d,e,action\n1,7,1,1,1,1,1,skip\n";
+        features = List.of("user", "clip");
+        replayTexts(text);
+        features = List.of("a", "b", "c", "d", "e", "user", "clip");
+        assertThat(replayTexts(text)).isEqualTo(Result.EMPTY);
+        removeSummariesIf(true);
+
+        assertThatIOException().isThrownBy(() -> replayTexts(text)).withMessageContaining("--allow-lost-offsets");
+        allowsLostOffsets = true;
+        assertThat(replayTexts(text).savedCount()).isEqualTo(1);
+    }
+
+    private void removeSummariesIf(boolean isOfPreviousRelease) {
+        if (isOfPreviousRelease) {
+            cluster.sources.replaceAll(
+                    (_, source) -> source.toBuilder().clearState().build());
+        }
     }
 
     @Test

@@ -81,6 +81,11 @@ public final class SortedEvents implements Closeable {
                 .convertToMicros(event.getTimestamp().rounded());
     }
 
+    /** Requires that the events have timestamps. Unlike the rounded values, it is equal in every notation. */
+    public long getTimestampNanos(Event event) {
+        return Objects.requireNonNull(summary.timestampUnit()).convertToNanos(event.getTimestamp());
+    }
+
     /** Returns the mean events per second between the first timestamp and the last. Requires that the events have timestamps. */
     public double computeEventRate() {
         return 1000.0 * summary.eventCount() / (summary.durationMillis() + 1.0);
