@@ -11,7 +11,7 @@ and the detector [did not notice](bugs/slow-writer-kept-its-work.md). Its pushes
 |---|---|
 | The time of a step or a batch | Not built. It includes the wait for other trainers, so the victims look slow too. |
 | Steal, or the lateness of a loop's timers | Not built. Neither shows a queue in the network path, and steal misses CPU quotas. |
-| Appends, confirmed by probes | Failed for pauses. A process that ran for 8 ms in every 43 began its appends just after each pause, so they took 7 to 18 ms against 2.5, while its probes took 25. |
+| Appends, confirmed by probes | Too insensitive to pauses. A process that ran for 8 ms in every 43 began its appends just after each pause, so they took 7 to 18 ms against 2.5, while its probes took 25. |
 | **Probes, with a lower limit if the appends are slow too** | Chosen. Appends alone count only from 500 ms, because one slow storage node delays some writers and not others. |
 
 Each time is the root mean square over a second, which weighs occasional stalls more than a mean does. A node must be an outlier for 2.5 s more than it is not.
@@ -53,7 +53,9 @@ The simulator ran nine trainers with nine shards, of which three ran for 8 ms in
 Marking alone gains little: with a third of the trainers slow, some shard probably has two of them.
 
 On real processes, `scripts/benchmarks/slow-trainer.sh 4 0.06 0.14` shared 14 cores with a load of 100 to 250, which hid the difference. In two runs `LATE_RESPONSES` marked the paused trainer first,
-and no other writer was marked. In the one run of the previous build it kept its work. So **`SLOW_WORK` has not been seen on real processes.**
+and no other writer was marked. In the one run of the previous build it kept its work.
+With `slow-trainer.sh 5 0.11 0.34` at 3,000 events/s, which withholds a quarter of the time, the three controllers found `SLOW_WORK` after 4 to 6 s, and marked no other writer.
+That is one run, without one of the previous build, so the gain on real processes is not measured.
 
 ## What remains
 
