@@ -5,6 +5,7 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.SwipeKind;
 import dev.tuvalu.core.proto.SkipChanges;
 import dev.tuvalu.table.memory.TableMemory;
+import dev.tuvalu.table.skip.NewUsers;
 import dev.tuvalu.table.skip.SkipEncoder;
 import dev.tuvalu.table.skip.SkipRetention;
 import dev.tuvalu.table.skip.SkipRule;
@@ -64,8 +65,8 @@ public final class SkipRecordBenchmark {
                 SwipeList swipes =
                         drawSwipes(random, userCount / shardCount, SwipeTime.encodeExactTime(++version << 20));
                 encodingNanos -= readCpuNanos();
-                SkipChanges changes =
-                        encoder.encodeSwipes(owners.stores[shard], swipes, version, SkipRetention.UNLIMITED);
+                SkipChanges changes = encoder.encodeSwipes(
+                        owners.stores[shard], swipes, NewUsers.NONE, version, SkipRetention.UNLIMITED);
                 encodingNanos += readCpuNanos();
                 owners.applyChanges(shard, version, changes);
                 standbys.applyChanges(shard, version, changes);

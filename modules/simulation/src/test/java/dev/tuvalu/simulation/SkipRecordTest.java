@@ -175,7 +175,6 @@ class SkipRecordTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Skip records expire later than their user's row", withExceptions = AssertionError.class)
     void userWhoReturnsDirectlyAfterHerExpiryHasNoDemotions() {
         var scenario = Scenario.startIdle(SPEC.withOverrides("features.user.ttl=5s"));
         // A record's clock has units of 1,024 ms, so each round starts at another offset in that unit.
@@ -190,9 +189,6 @@ class SkipRecordTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A record's clock cannot precede its cluster's start",
-            withExceptions = AssertionError.class)
     void restoreIntoANewClusterKeepsTheIdleTimesOfRecords() throws IOException {
         ClusterSpec spec = SPEC.withOverrides("features.user.ttl=30s");
         var source = new LifecycleFixture(directory, spec);
@@ -222,12 +218,8 @@ class SkipRecordTest {
         assertDemotions(target.scenario, Token.EMPTY);
     }
 
-    /** Holds if an eviction also removes the records, or if a snapshot has records without rows. */
     @Test
-    @ExpectedToFail(
-            value = "An evicted user keeps her records, but a snapshot omits them",
-            withExceptions = AssertionError.class)
-    void restoreKeepsTheDemotionsOfEvictedUsers() throws IOException {
+    void evictedUsersHaveEqualDemotionsWithAndWithoutARestore() throws IOException {
         var fixture = new LifecycleFixture(directory, SPEC.withOverrides("table.max_rows=400", "cluster.shards=1"));
         Scenario scenario = fixture.scenario;
         sendSwipes(scenario, "skip 0, skip 0, skip 0");

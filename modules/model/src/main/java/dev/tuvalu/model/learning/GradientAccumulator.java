@@ -8,7 +8,10 @@ import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.row.RowGradients;
 import dev.tuvalu.model.row.RowOptimizer;
+import dev.tuvalu.model.skip.SkipFeatures;
+import dev.tuvalu.table.skip.NewUsers;
 import dev.tuvalu.table.skip.SwipeList;
+import java.util.BitSet;
 
 /** The shard owner's side of training: sums the pushes of one step per row, and runs the optimizer once per row. */
 public final class GradientAccumulator implements RowUpdates {
@@ -16,6 +19,8 @@ public final class GradientAccumulator implements RowUpdates {
     private final GradientCodec codec;
     private final KeyIndex keyIndex = new KeyIndex();
     private final SwipeList swipes = new SwipeList();
+    private final SkipFeatures skipFeatures;
+    private final BitSet newUserIndexes = new BitSet();
     private final int dimension;
     private final RowGradients sums;
     private final RowOptimizer optimizer;
@@ -23,6 +28,7 @@ public final class GradientAccumulator implements RowUpdates {
     private final float[] biasDrifts;
 
     public GradientAccumulator(Schema schema, ModelSettings settings) {
+        skipFeatures = new SkipFeatures(schema, settings);
         dimension = schema.dimension();
         codec = new GradientCodec(schema.getFeatureCount());
         sums = new RowGradients(schema);
@@ -49,7 +55,14 @@ public final class GradientAccumulator implements RowUpdates {
         return swipes;
     }
 
+    /** Returns the users for whom the step's encoder has called {@link #initializeRow}. */
+    public NewUsers listNewUsers(long clockMillis) {
+        return new NewUsers(
+                newUserIndexes.stream().mapToLong(getKeys()::getHash).toArray(), clockMillis);
+    }
+
     public void clear() {
+        newUserIndexes.clear();
         swipes.clear();
         keyIndex.clear();
         sums.clear();
@@ -67,6 +80,9 @@ public final class GradientAccumulator implements RowUpdates {
 
     @Override
     public void initializeRow(int index, short[] weights, int offset) {
+        if (skipFeatures.isUserFeature(getKeys().getFeature(index))) {
+            newUserIndexes.set(index);
+        }
         optimizer.initializeRow(getKeys().getFeature(index), getKeys().getId(index), weights, offset);
     }
 

@@ -103,8 +103,12 @@ public final class LocalModel implements AutoCloseable {
         rowGradients.forEach(accumulator::addGradients);
         ShardTable table = tables[shard];
         EncodedStep step = encoders[shard].encodeStep(table, accumulator, clockMillis, roundingRandom);
-        SkipChanges skips =
-                skipEncoder.encodeSwipes(table.getSkipStore(), accumulator.getSwipes(), 0, SkipRetention.UNLIMITED);
+        SkipChanges skips = skipEncoder.encodeSwipes(
+                table.getSkipStore(),
+                accumulator.getSwipes(),
+                accumulator.listNewUsers(clockMillis),
+                0,
+                SkipRetention.UNLIMITED);
         table.applyStep(table.getMinVersion() + 1, clockMillis, step.rows(), step.optimizer(), step.dormant(), skips);
     }
 

@@ -25,6 +25,10 @@ public final class SkipFeatures {
                 userFeature < 0 ? 0 : schema.getFeature(categoryFeature).name().hashCode();
     }
 
+    public boolean isUserFeature(int feature) {
+        return feature == userFeature;
+    }
+
     /** Returns zero if there is no reaction. */
     public Duration getUserTtl() {
         return userTtl;

@@ -10,6 +10,7 @@ import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.proto.SkipChanges;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -32,20 +33,28 @@ public final class SkipEncoder {
     }
 
     /** {@code ownerTime} is this node's current {@link dev.tuvalu.core.cluster.SwipeTime}. */
-    public SkipChanges encodeSwipes(SkipStore store, SwipeList swipes, long ownerTime, SkipRetention retention) {
+    public SkipChanges encodeSwipes(
+            SkipStore store, SwipeList swipes, NewUsers newUsers, long ownerTime, SkipRetention retention) {
         startStep();
         store.getPreparedHistories().clear();
         groups.groupSwipes(swipes);
         growingSegments.clear();
         continuedDemotions.clear();
+        var removedUsers = new LinkedHashSet<Long>();
+        for (long userHash : newUsers.keyHashes()) {
+            if (!groups.tryMarkNewUser(userHash)) {
+                removedUsers.add(userHash);
+            }
+        }
         for (int pair = 0; pair < swipes.getPairCount(); pair++) {
             store.prefetchHistories(swipes, pair);
             if (groups.isFirstPair(pair)) {
-                encodeUser(store, swipes, pair, ownerTime);
+                encodeUser(store, swipes, pair, ownerTime, newUsers.clockMillis());
             }
         }
         store.getDemotions().selectChangedRecords(continuedDemotions, demotions);
-        retention.selectUsers(store, groups, growingSegments, userHash -> removeUser(store, userHash));
+        retention.selectUsers(store, groups, growingSegments, removedUsers::add);
+        removedUsers.forEach(userHash -> removeUser(store, userHash));
         SkipChanges.Builder changes = finishStep();
         if (swipes.getPairCount() > 0) {
             changes.setSwipes(SkipCodec.encodeSwipes(swipes.getPairs()))
@@ -96,13 +105,18 @@ public final class SkipEncoder {
         return finishStep().build();
     }
 
-    private void encodeUser(SkipStore store, SwipeList swipes, int firstPair, long ownerTime) {
+    private void encodeUser(SkipStore store, SwipeList swipes, int firstPair, long ownerTime, long clockMillis) {
         long userHash = swipes.getKey(firstPair);
         int slot = store.loadHistory(swipes, firstPair, history);
         if (slot == RecordBlock.NO_SLOT) {
             growingSegments.set((int) userHash & (store.getSegmentCount() - 1));
         }
-        boolean canHaveDemotions = history.hadDemotions();
+        boolean hadDemotions = history.hadDemotions();
+        boolean isReplaced = slot != RecordBlock.NO_SLOT && groups.isNewUser(firstPair);
+        if (isReplaced) {
+            history.clear();
+        }
+        boolean canHaveDemotions = hadDemotions;
         int lastPair = firstPair;
         for (int pair = firstPair; pair != SwipeGroups.NO_PAIR; pair = groups.getNextPair(pair)) {
             canHaveDemotions |= history.addSwipe(swipes, pair, groups.getTime(pair), ownerTime, rule);
@@ -110,10 +124,13 @@ public final class SkipEncoder {
         }
         int count = canHaveDemotions ? history.computeDemotions(rule, tags) : 0;
         swipes.setHasDemotions(lastPair, count > 0);
-        if (history.hadDemotions() && count > 0) {
+        if (hadDemotions && count > 0) {
             continuedDemotions.addRecord(userHash, tags, count);
-        } else if (history.hadDemotions() || count > 0) {
+        } else if (hadDemotions || count > 0) {
             demotions.addRecord(userHash, tags, count);
+        }
+        if (isReplaced) {
+            histories.addRecord(userHash, history.finishRecord(clockMillis, count > 0), history.getLength());
         }
         store.getPreparedHistories().addHistory(userHash, slot, history, count > 0);
     }

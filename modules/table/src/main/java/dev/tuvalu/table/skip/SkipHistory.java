@@ -75,12 +75,17 @@ final class SkipHistory {
         return clockUnits << CLOCK_SHIFT | (firstWord & ((1L << CLOCK_SHIFT) - 1));
     }
 
+    void clear() {
+        words[HEADER] = 0;
+        length = FIRST_ENTRY;
+        hasExactTimes = false;
+    }
+
     /** Loads the history at {@code slot} of {@code block}, or an empty one for {@link RecordBlock#NO_SLOT}. */
     void loadRecord(RecordBlock block, int slot) {
         length = block.readRecord(slot, words);
         if (length == 0) {
-            words[HEADER] = 0;
-            length = FIRST_ENTRY;
+            clear();
         }
         hasExactTimes = (words[HEADER] & (HAS_TIME | 1)) == 1;
         if (hasExactTimes) {
@@ -95,9 +100,7 @@ final class SkipHistory {
     /** Loads a result of {@link #encodeEntries}, before which every later swipe is inserted. Accepts any bytes. */
     void loadEntries(ByteString encoded, SkipRule rule) {
         LongBuffer entries = encoded.asReadOnlyByteBuffer().order(LITTLE_ENDIAN).asLongBuffer();
-        words[HEADER] = 0;
-        length = FIRST_ENTRY;
-        hasExactTimes = false;
+        clear();
         while (entries.hasRemaining() && length < MAX_ENTRY_END) {
             words[length] = entries.get();
             length += SwipeEntry.setGap(words[length], 0) == 0 ? 0 : 1;

@@ -50,7 +50,7 @@ public final class SkipStore {
     public void applyChanges(long version, long clockMillis, SkipChanges changes, LongPredicate isSelected) {
         decodeRecords(changes);
         demotions.applyRecords(version, demotionRecords, isSelected);
-        // A step's swipes and its records of histories concern different users, so their order has no effect.
+        // The records of histories follow the swipes, because one replaces the history of a user whose row is new.
         if (prepared.isResultOf(changes.getSwipes())) {
             prepared.writeHistories(histories, prefetcher, clockMillis);
         } else if (hasHistories && !changes.getSwipes().isEmpty()) {

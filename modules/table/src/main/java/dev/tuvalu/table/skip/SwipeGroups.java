@@ -2,6 +2,7 @@ package dev.tuvalu.table.skip;
 
 import dev.tuvalu.core.data.KeyBatch;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The swipes of one step, chained by user in the order of their {@link SwipeList}. Reusable. */
 final class SwipeGroups {
@@ -13,6 +14,9 @@ final class SwipeGroups {
 
     /** A linear-probing table of each user's last pair. */
     private int[] lastPairs = new int[0];
+
+    /** The last pair of each user whose row the step creates. */
+    private final BitSet newUserPairs = new BitSet();
 
     private int slotCount;
     private int[] nextPairs = new int[0];
@@ -30,6 +34,7 @@ final class SwipeGroups {
             times = new long[slotCount / SLOTS_PER_PAIR];
         }
         Arrays.fill(lastPairs, 0, slotCount, NO_PAIR);
+        newUserPairs.clear();
         long time = 0;
         for (int pair = 0; pair < pairCount; pair++) {
             isFirstPair[pair] = false;
@@ -51,6 +56,23 @@ final class SwipeGroups {
 
     boolean containsUser(long userHash) {
         return lastPairs[findSlot(userHash)] != NO_PAIR;
+    }
+
+    /** Returns false if the user has no swipe. */
+    boolean tryMarkNewUser(long userHash) {
+        int lastPair = lastPairs[findSlot(userHash)];
+        if (lastPair != NO_PAIR) {
+            newUserPairs.set(lastPair);
+        }
+        return lastPair != NO_PAIR;
+    }
+
+    boolean isNewUser(int firstPair) {
+        int pair = firstPair;
+        while (nextPairs[pair] != NO_PAIR) {
+            pair = nextPairs[pair];
+        }
+        return newUserPairs.get(pair);
     }
 
     /** Returns whether a user's first swipe starts at {@code pair}. */

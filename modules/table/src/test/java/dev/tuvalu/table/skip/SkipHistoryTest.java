@@ -94,7 +94,7 @@ class SkipHistoryTest {
                 var list = new SwipeList();
                 long[] tags = swipe.tags().stream().mapToLong(Long::longValue).toArray();
                 list.addSwipe(USER, swipe.time(), swipe.kind(), tags, tags.length);
-                SkipChanges changes = encoder.encodeSwipes(owner, list, 0, SkipRetention.UNLIMITED);
+                SkipChanges changes = encoder.encodeSwipes(owner, list, NewUsers.NONE, 0, SkipRetention.UNLIMITED);
                 owner.applyChanges(++version, 0, changes, _ -> true);
                 standby.applyChanges(version, 0, changes, _ -> true);
             }

@@ -110,7 +110,8 @@ class SkipRetentionTest {
                     KeyBatch.hashKey(0, userCount), isTimeFrozen ? 0 : userCount, SwipeKind.SKIP, TAGS, TAGS.length);
         }
         var retention = new SkipRetention(Long.MAX_VALUE, 0, 0, Long.MAX_VALUE, maxMemoryBytes);
-        store.applyChanges(++version, 0, encoder.encodeSwipes(store, swipes, userCount, retention), _ -> true);
+        store.applyChanges(
+                ++version, 0, encoder.encodeSwipes(store, swipes, NewUsers.NONE, userCount, retention), _ -> true);
         store.getDemotions().publishChanges();
     }
 

@@ -41,6 +41,7 @@ class SkipStoreTest {
     private final SkipStore standby = new SkipStore(SEGMENT_COUNT, true, standbyMemory);
     private final SkipStore replica = new SkipStore(SEGMENT_COUNT, false, memory);
     private SkipRule rule = new SkipRule(12, 4);
+    private NewUsers newUsers = NewUsers.NONE;
     private long version;
     private long clockMillis;
 
@@ -232,6 +233,23 @@ class SkipStoreTest {
     }
 
     @Test
+    void aNewRowEndsTheRecordsOfItsPredecessorOnEveryCopy() {
+        demoteUsers(0, 4);
+        clockMillis = 5000;
+        newUsers = new NewUsers(new long[] {0, 1, 2, 9}, clockMillis);
+
+        commitSwipes(List.of(createSkip(1, 1), createSkip(2, 1), createSkip(2, 1), createSkip(2, 1), createSkip(3, 1)));
+
+        assertThat(LongStream.range(0, 4).filter(user -> !readDemotions(user).isEmpty()))
+                .containsExactly(2L, 3L);
+        assertThat(LongStream.range(0, 4).map(user -> owner.encodeHistory(user).size() / Long.BYTES))
+                .containsExactly(0L, 1L, 3L, 4L);
+        for (int segment = 0; segment < SEGMENT_COUNT; segment++) {
+            assertThat(standby.digestHistories(segment)).isEqualTo(owner.digestHistories(segment));
+        }
+    }
+
+    @Test
     void aLargeReplacedRangeTakesSeveralSteps() {
         demoteUsers(0, 80_000);
         var range = KeyRange.newBuilder()
@@ -350,7 +368,7 @@ class SkipStoreTest {
                     Longs.toArray(swipe.tags()),
                     swipe.tags().size());
         }
-        commitChanges(new SkipEncoder(rule).encodeSwipes(owner, list, OWNER_TIME, retention));
+        commitChanges(new SkipEncoder(rule).encodeSwipes(owner, list, newUsers, OWNER_TIME, retention));
     }
 
     private void commitChanges(SkipChanges changes) {

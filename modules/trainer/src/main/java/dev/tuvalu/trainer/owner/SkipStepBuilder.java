@@ -8,6 +8,7 @@ import dev.tuvalu.core.proto.SkipChanges;
 import dev.tuvalu.model.skip.SkipFeatures;
 import dev.tuvalu.shard.proto.Step;
 import dev.tuvalu.table.TableSettings;
+import dev.tuvalu.table.skip.NewUsers;
 import dev.tuvalu.table.skip.SkipEncoder;
 import dev.tuvalu.table.skip.SkipRetention;
 import dev.tuvalu.table.skip.SkipStore;
@@ -36,14 +37,20 @@ final class SkipStepBuilder {
     }
 
     /** {@code step} still has the previous step's expiry scan, and {@code rowCapacity} limits the shard's rows in memory. */
-    void addSwipes(Step.Builder step, SwipeList swipes, ExpiryScan nextScan, long rowCapacity, long nowNanos) {
+    void addSwipes(
+            Step.Builder step,
+            SwipeList swipes,
+            NewUsers newUsers,
+            ExpiryScan nextScan,
+            long rowCapacity,
+            long nowNanos) {
         var retention = new SkipRetention(
                 ttlMillis,
                 step.getExpiryScan().getClockMillis(),
                 nextScan.getClockMillis(),
                 rowCapacity,
                 maxMemoryBytes);
-        setChanges(step, encoder.encodeSwipes(store, swipes, SwipeTime.readTime(clock, nowNanos), retention));
+        setChanges(step, encoder.encodeSwipes(store, swipes, newUsers, SwipeTime.readTime(clock, nowNanos), retention));
     }
 
     /** Returns true if {@code step} only removes a part of the replaced range's records, and the operation needs a further step. */

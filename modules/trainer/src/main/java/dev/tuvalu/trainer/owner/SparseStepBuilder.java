@@ -123,6 +123,7 @@ final class SparseStepBuilder implements StepBuilder {
         skips.addSwipes(
                 step,
                 accumulator.getSwipes(),
+                accumulator.listNewUsers(step.getClockMillis()),
                 encoder.getExpiryScan(),
                 Math.min(maxShardRows, Math.min(getRowCapacity(step), getMemoryCapacity())),
                 loop.getNanos());
