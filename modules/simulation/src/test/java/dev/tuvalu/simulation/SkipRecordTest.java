@@ -28,7 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The reaction to skips on every replica of a cluster. Each swipe is a batch, which has one event of each user. */
 class SkipRecordTest {
@@ -154,6 +153,18 @@ class SkipRecordTest {
     }
 
     @Test
+    void aLikeCancelsEarlierSkipsAlsoAcrossARestore() throws IOException {
+        var fixture = new LifecycleFixture(directory, SPEC);
+        assertDemotions(fixture.scenario, sendSwipes(fixture.scenario, "skip 0, skip 0, skip 0"), 0);
+        assertDemotions(fixture.scenario, sendSwipes(fixture.scenario, "like 0, view 1, view 1, view 1, view 1"));
+
+        fixture.restoreSnapshot(fixture.takeSnapshot());
+
+        assertDemotions(fixture.scenario, sendSwipes(fixture.scenario, "skip 0, skip 0"));
+        assertDemotions(fixture.scenario, sendSwipes(fixture.scenario, "skip 0"), 0);
+    }
+
+    @Test
     void skipFlagOverridesTheAction() {
         var scenario = Scenario.startIdle(SPEC);
 
@@ -204,13 +215,10 @@ class SkipRecordTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A history omits the approvals and views beyond the previous duration",
-            withExceptions = AssertionError.class)
     void higherDurationKeepsAnEndedDemotionEnded() throws IOException {
         var source = new LifecycleFixture(directory, SPEC);
         String views = String.join(", ", Collections.nCopies(10, "view 1"));
-        sendSwipes(source.scenario, "skip 0, skip 0, skip 0, like 0, " + views);
+        sendSwipes(source.scenario, "skip 0, skip 0, skip 0, skip 2, skip 2, skip 2, like 2, " + views);
         var target = new LifecycleFixture(directory, SPEC.withOverrides("model.skip_duration=8"));
 
         target.restoreSnapshot(source.takeSnapshot());

@@ -27,6 +27,11 @@ public final class SwipeTime {
         return duration.toNanos() >> NANOS_SHIFT;
     }
 
+    /** Maps the times of cluster version 1, which may be negative, in their order to non-negative values below all exact times. */
+    public static long convertEstimatedTime(long time) {
+        return Math.clamp(time + MIN_EXACT_TIME / 2, 0, MIN_EXACT_TIME - 1);
+    }
+
     public static boolean isExact(long time) {
         return time >= MIN_EXACT_TIME;
     }

@@ -32,15 +32,17 @@ public final class SwipeClassifier {
     public SwipeKind classifyEvent(EventLabels labels, int event) {
         ActionKind action = labels.getActionKind(event);
         boolean hasFirstLabel = labels.hasLabel(event, 0);
-        if ((action == ActionKind.NONE && !hasFirstLabel) || labels.isLate(event)) {
+        boolean isLate = labels.isLate(event);
+        if (action == ActionKind.NONE && !hasFirstLabel && !isLate) {
             return SwipeKind.NO_SWIPE;
         }
         int positiveMask = labels.computePositiveMask(event, thresholds);
         if (labels.getSkipFlag(event, hasFirstLabel && positiveMask == 0)) {
-            return SwipeKind.SKIP;
+            return isLate ? SwipeKind.NO_SWIPE : SwipeKind.SKIP;
         }
-        return action != ActionKind.NEUTRAL && (positiveMask & approvalMask) != 0
-                ? SwipeKind.APPROVAL
-                : SwipeKind.OTHER_SWIPE;
+        if (action != ActionKind.NEUTRAL && (positiveMask & approvalMask) != 0) {
+            return isLate ? SwipeKind.LATE_APPROVAL : SwipeKind.APPROVAL;
+        }
+        return isLate ? SwipeKind.NO_SWIPE : SwipeKind.OTHER_SWIPE;
     }
 }

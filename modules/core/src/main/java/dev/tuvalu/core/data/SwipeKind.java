@@ -6,5 +6,7 @@ public enum SwipeKind {
     SKIP,
     /** A swipe that ends the reaction to its category, such as a like or a finish. */
     APPROVAL,
-    OTHER_SWIPE
+    OTHER_SWIPE,
+    /** A late event with an approval's label. It cancels skips as an approval does, but is no swipe. */
+    LATE_APPROVAL
 }

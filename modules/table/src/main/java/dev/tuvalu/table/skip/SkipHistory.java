@@ -7,6 +7,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tuvalu.core.cluster.SwipeTime;
+import dev.tuvalu.core.data.SwipeKind;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.time.Duration;
@@ -16,12 +17,14 @@ import jdk.incubator.vector.LongVector;
  * A reusable copy of one user's history, and the rule that derives her demotions from it.
  *
  * <p>A history has her latest {@code duration} swipes and the {@code window - 1} skips before those, which is all that the rule
- * reads. They are ordered by their times, so the order in which the partitions deliver them has no effect. The first word is a header, and the others are
+ * reads. They are ordered by their times, so the order in which the partitions deliver them has no effect, unless a skip arrives when the
+ * history no longer has the approval that cancels it. The first word is a header, and the others are
  * {@link SwipeEntry} words, latest first. With exact times, each further word has the 31 low bits of two entries' times, in its halves, and its
  * highest bit is set. Under the default rule a record then fills three cache lines. The header, from its lowest bit:
  *
  * <pre>
- * 32 bits  the low bits of the latest swipe's time, in units of 262 microseconds; odd with exact times, and 0 if it is unknown
+ * 32 bits  the low bits of the latest swipe's time, in units of 262 microseconds; odd with exact times, and 0 if it is unknown.
+ *          Unless it is a time of cluster version 1, the highest 6 are instead the duration that selected the entries, or 0 if that is unknown.
  *  1 bit   whether that is a time of cluster version 1
  *  1 bit   whether the user has demotions
  * 30 bits  the shard clock at the last change, in units of 1,024 ms, plus 1
@@ -38,6 +41,7 @@ final class SkipHistory {
     private static final int CLOCK_SHIFT = 34;
     private static final long CLOCK_UNIT_MILLIS = 1024;
 
+    private static final int DURATION_SHIFT = 26;
     private static final int LOW_TIME_BITS = 31;
     private static final int HEADER_TIME_SHIFT = 6;
     private static final int MAX_ENTRY_COUNT =
@@ -105,14 +109,21 @@ final class SkipHistory {
             words[length] = entries.get();
             length += SwipeEntry.setGap(words[length], 0) == 0 ? 0 : 1;
         }
-        removeUnusedEntries(rule);
+        long duration = length == FIRST_ENTRY ? 0 : SwipeEntry.getGap(words[FIRST_ENTRY]);
+        if (duration >= 1 && duration <= SkipRule.MAX_DURATION) {
+            words[FIRST_ENTRY] = SwipeEntry.setGap(words[FIRST_ENTRY], 0);
+            words[HEADER] = duration << DURATION_SHIFT;
+            setDuration(rule);
+        }
+        removeUnusedEntries(rule, /* hasCancellations= */ true);
     }
 
-    /** Returns the history without its clocks, which are those of this cluster. */
+    /** Returns the history without its clocks, which are those of this cluster. The first entry has {@link #getDuration} as its gap. */
     ByteString encodeEntries() {
         var bytes = ByteBuffer.allocate((length - FIRST_ENTRY) * Long.BYTES).order(LITTLE_ENDIAN);
         for (int index = FIRST_ENTRY; index < length; index++) {
-            bytes.putLong(hasExactTimes ? SwipeEntry.setGap(words[index], 0) : words[index]);
+            long gap = hasExactTimes ? 0 : SwipeEntry.getGap(words[index]);
+            bytes.putLong(SwipeEntry.setGap(words[index], index == FIRST_ENTRY ? getDuration() : gap));
         }
         return UnsafeByteOperations.unsafeWrap(bytes.flip());
     }
@@ -120,7 +131,9 @@ final class SkipHistory {
     /** Returns the backing array, whose first {@link #getLength} words are the record as of {@code clockMillis}. */
     long[] finishRecord(long clockMillis, boolean hasDemotions) {
         long lowBits = hasExactTimes
-                ? Integer.toUnsignedLong((int) (getTime(FIRST_ENTRY) >> HEADER_TIME_SHIFT) | 1)
+                ? (long) getDuration() << DURATION_SHIFT
+                        | (getTime(FIRST_ENTRY) >> HEADER_TIME_SHIFT & ((1 << DURATION_SHIFT) - 1))
+                        | 1
                 : words[HEADER] & (HAS_DEMOTIONS - 1);
         words[HEADER] = setClock((hasDemotions ? HAS_DEMOTIONS : 0) | lowBits, clockMillis);
         if (hasExactTimes) {
@@ -146,33 +159,96 @@ final class SkipHistory {
         if (!hasExactTimes && !SwipeTime.isExact(time)) {
             return addSwipeByGaps(swipes, pair, time, ownerTime, rule);
         }
-        // The swipes of cluster version 1 precede all others, so they get the time 0.
-        if (!hasExactTimes) {
-            hasExactTimes = true;
-            for (int index = FIRST_ENTRY; index < length; index++) {
-                setEntry(index, words[index], 0);
-            }
+        long entry = swipes.getEntry(pair);
+        if (SwipeEntry.isCancellation(entry) && length == FIRST_ENTRY) {
+            return false;
         }
-        long exactTime = SwipeTime.isExact(time) ? time : 0;
+        if (!hasExactTimes) {
+            convertGaps(ownerTime);
+        }
+        if (getDuration() != rule.duration()) {
+            setDuration(rule);
+        }
+        long exactTime = SwipeTime.isExact(time) ? time : SwipeTime.convertEstimatedTime(time);
         int count = swipes.countEntries(pair);
         int start = FIRST_ENTRY;
         while (start < length && getTime(start) > exactTime) {
             start++;
         }
+        for (int index = 0; index != count && SwipeEntry.cancelsSkips(entry); index++) {
+            cancelSkips(start, SwipeEntry.getTag(swipes.getEntry(pair + index)));
+        }
+        if (SwipeEntry.isCancellation(entry)) {
+            return false;
+        }
         if (start == FIRST_ENTRY && count == 1) {
-            int skipCount = tryPrependEntry(swipes.getEntry(pair), exactTime, rule);
+            int skipCount = tryPrependEntry(entry, exactTime, rule);
             if (skipCount != NOT_PREPENDED) {
                 return skipCount >= SkipRule.REQUIRED_SKIP_COUNT;
             }
         }
-        System.arraycopy(words, start, words, start + count, length - start);
-        System.arraycopy(lowTimes, start, lowTimes, start + count, length - start);
-        length += count;
+        reserveEntries(start, count);
         for (int index = 0; index != count; index++) {
             setEntry(start + index, swipes.getEntry(pair + index), exactTime);
         }
-        removeUnusedEntries(rule);
+        for (int later = FIRST_ENTRY; later < start; later++) {
+            if (SwipeEntry.cancelsSkips(words[later])) {
+                cancelSkips(start, SwipeEntry.getTag(words[later]));
+            }
+        }
+        removeUnusedEntries(rule, /* hasCancellations= */ true);
         return true;
+    }
+
+    private void cancelSkips(int start, long tag) {
+        for (int index = start; index < length; index++) {
+            words[index] = SwipeEntry.cancelSkipOf(words[index], tag);
+        }
+    }
+
+    private void reserveEntries(int start, int count) {
+        System.arraycopy(words, start, words, start + count, length - start);
+        System.arraycopy(lowTimes, start, lowTimes, start + count, length - start);
+        length += count;
+    }
+
+    /** Gives the entries of cluster version 1 whole times, so that a backlog of that version is ordered among them. Unknown times become 0. */
+    private void convertGaps(long ownerTime) {
+        long lead = (int) (words[HEADER] - ownerTime);
+        boolean isKnown = (words[HEADER] & HAS_TIME) != 0 && lead <= MAX_LEAD_OVER_OWNER;
+        long time = isKnown ? SwipeTime.convertEstimatedTime(ownerTime + lead) : 0;
+        for (int index = FIRST_ENTRY; index < length; index++) {
+            time = Math.max(0, time - SwipeEntry.getGap(words[index]));
+            setEntry(index, words[index], time);
+        }
+        words[HEADER] = (words[HEADER] & HAS_DEMOTIONS) | (long) getDuration() << DURATION_SHIFT;
+        hasExactTimes = true;
+    }
+
+    /** Returns the duration under which swipes have left the history, or 0 if it is unknown. */
+    private int getDuration() {
+        return (words[HEADER] & HAS_TIME) != 0 ? 0 : (int) words[HEADER] >>> DURATION_SHIFT;
+    }
+
+    /** Under a higher duration, other swipes replace those that have left the history. Its older skips would otherwise count as recent. */
+    private void setDuration(SkipRule rule) {
+        int previousDuration = getDuration() == 0 ? rule.duration() : getDuration();
+        int start = FIRST_ENTRY;
+        for (int swipeCount = 0; start < length; start++) {
+            swipeCount += SwipeEntry.isContinuation(words[start]) ? 0 : 1;
+            if (swipeCount > previousDuration) {
+                break;
+            }
+        }
+        int count = Math.min(rule.duration() - previousDuration, MAX_ENTRY_END - length);
+        if (start < length && count > 0) {
+            long time = hasExactTimes ? getTime(start) : 0;
+            reserveEntries(start, count);
+            for (int index = start; index < start + count; index++) {
+                setEntry(index, SwipeEntry.createEntry(SwipeKind.OTHER_SWIPE, NO_TAG, false), time);
+            }
+        }
+        words[HEADER] = (words[HEADER] & HAS_DEMOTIONS) | (long) rule.duration() << DURATION_SHIFT;
     }
 
     private long getTime(int index) {
@@ -213,7 +289,7 @@ final class SkipHistory {
         for (int index = 0; index != count; index++) {
             words[start + index] = SwipeEntry.setGap(swipes.getEntry(pair + index), index == 0 ? gap : 0);
         }
-        removeUnusedEntries(rule);
+        removeUnusedEntries(rule, /* hasCancellations= */ false);
         return true;
     }
 
@@ -267,7 +343,7 @@ final class SkipHistory {
             long entry = words[index];
             if (!SwipeEntry.isContinuation(entry)) {
                 swipe++;
-                skip += SwipeEntry.isSkip(entry) ? 1 : 0;
+                skip += 1 - SwipeEntry.countNonSkip(entry);
             }
             if (SwipeEntry.isSkipOf(entry, tag)) {
                 if (firstSwipe <= maxSwipe && skip - firstSkip < rule.window()) {
@@ -340,7 +416,8 @@ final class SkipHistory {
         return skipCount * (1 - SwipeEntry.countNonSkip(entry));
     }
 
-    private void removeUnusedEntries(SkipRule rule) {
+    /** Without {@code hasCancellations}, a cancelled skip that a snapshot has supplied is removed, as the previous release does. */
+    private void removeUnusedEntries(SkipRule rule, boolean hasCancellations) {
         int retainedLength = FIRST_ENTRY;
         int swipeCount = 0;
         int olderSkipCount = 0;
@@ -349,8 +426,8 @@ final class SkipHistory {
         for (int index = FIRST_ENTRY; index < length && retainedLength < MAX_ENTRY_END; index++) {
             long entry = words[index];
             if (!SwipeEntry.isContinuation(entry)) {
-                isRetained = ++swipeCount <= rule.duration()
-                        || (SwipeEntry.isSkip(entry) && ++olderSkipCount < rule.window());
+                boolean isSkip = SwipeEntry.isSkip(entry) || (hasCancellations && SwipeEntry.isCancellation(entry));
+                isRetained = ++swipeCount <= rule.duration() || (isSkip && ++olderSkipCount < rule.window());
             }
             gap += SwipeEntry.getGap(entry);
             if (isRetained) {

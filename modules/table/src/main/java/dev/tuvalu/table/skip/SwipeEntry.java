@@ -11,7 +11,8 @@ import jdk.incubator.vector.VectorOperators;
  *
  * <pre>
  * 40 bits  the category's tag; 0 for a swipe without a category
- *  2 bits  1 for a skip, 2 for an approval, 3 for another swipe
+ *  2 bits  1 for a skip, 2 for an approval, 3 for another swipe. From cluster version 2, 0 is a <i>cancellation</i> of the category's
+ *          earlier skips: a late approval in a {@link SwipeList}, and a cancelled skip in a history
  *  1 bit   set in each further category of a swipe
  * 21 bits  the <i>gap</i>. In a history with exact times, it has the high bits of the entry's time. In one of cluster version 1, it is
  *          the time until the next later entry, which saturates at 9 minutes.
@@ -27,6 +28,7 @@ public final class SwipeEntry {
 
     private static final long TAG_MASK = (1L << TAG_BITS) - 1;
     private static final long KIND_MASK = 3L << TAG_BITS;
+    private static final long CANCELLATION = 0;
     private static final long SKIP = 1L << TAG_BITS;
     private static final long APPROVAL = 2L << TAG_BITS;
     private static final long OTHER_SWIPE = 3L << TAG_BITS;
@@ -45,7 +47,12 @@ public final class SwipeEntry {
     }
 
     static long createEntry(SwipeKind kind, long tag, boolean isContinuation) {
-        long kindBits = kind == SwipeKind.SKIP ? SKIP : kind == SwipeKind.APPROVAL ? APPROVAL : OTHER_SWIPE;
+        long kindBits = switch (kind) {
+            case SKIP -> SKIP;
+            case APPROVAL -> APPROVAL;
+            case LATE_APPROVAL -> CANCELLATION;
+            case OTHER_SWIPE, NO_SWIPE -> OTHER_SWIPE;
+        };
         return tag | kindBits | (isContinuation ? CONTINUATION : 0);
     }
 
@@ -55,6 +62,20 @@ public final class SwipeEntry {
 
     static boolean isSkip(long entry) {
         return (entry & KIND_MASK) == SKIP;
+    }
+
+    static boolean isCancellation(long entry) {
+        return (entry & KIND_MASK) == CANCELLATION;
+    }
+
+    /** Returns whether {@code entry} is an approval or a cancellation that has a category. */
+    static boolean cancelsSkips(long entry) {
+        return (entry & SKIP) == 0 && getTag(entry) != NO_TAG;
+    }
+
+    /** Returns a cancellation for a skip of {@code tag}, which is not {@link #NO_TAG}, and otherwise {@code entry}. */
+    static long cancelSkipOf(long entry, long tag) {
+        return entry ^ (long) countSkipOf(entry, tag) << TAG_BITS;
     }
 
     /** Returns 1 for a skip of {@code tag} and otherwise 0, for loops whose branches would be unpredictable. */
@@ -75,7 +96,7 @@ public final class SwipeEntry {
         return (entry & (KIND_MASK | TAG_MASK)) == (SKIP | tag);
     }
 
-    /** Returns 1 for an approval or another swipe, and 0 for a skip or the word 0. */
+    /** Returns 1 for an approval or another swipe, and 0 for a skip, a cancelled one or the word 0. */
     static int countNonSkip(long entry) {
         return (int) (entry >>> (TAG_BITS + 1)) & 1;
     }

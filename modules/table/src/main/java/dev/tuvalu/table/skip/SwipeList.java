@@ -2,12 +2,13 @@ package dev.tuvalu.table.skip;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.tuvalu.core.cluster.SwipeTime;
 import dev.tuvalu.core.data.SwipeKind;
 import java.nio.ByteBuffer;
 
 /**
  * The swipes of one shard's users, as a push carries them; {@link SkipCodec} packs them for a step. The encoding is pairs of little-endian int64 words: the hash of a
- * user's key and a {@link SwipeEntry}, or the {@link dev.tuvalu.core.cluster.SwipeTime} of the following swipes and 0. In a step, the gap
+ * user's key and a {@link SwipeEntry}, or the {@link SwipeTime} of the following swipes and 0. In a step, the gap
  * of a user's last swipe is 1 if she then has demotions.
  */
 public final class SwipeList {
@@ -16,8 +17,14 @@ public final class SwipeList {
     private final WordList pairs = new WordList();
     private long latestTime;
 
-    /** Adds a swipe of the first {@code tagCount} {@code tags}, which are distinct and at most {@link SwipeEntry#MAX_CATEGORIES}. */
+    /**
+     * Adds a swipe of the first {@code tagCount} {@code tags}, which are distinct and at most {@link SwipeEntry#MAX_CATEGORIES}. A late approval is
+     * omitted if it has no category, or a time of cluster version 1, which has no entry for it.
+     */
     public void addSwipe(long userHash, long time, SwipeKind kind, long[] tags, int tagCount) {
+        if (kind == SwipeKind.LATE_APPROVAL && (tagCount == 0 || !SwipeTime.isExact(time))) {
+            return;
+        }
         if (pairs.getSize() == 0 || time != latestTime) {
             latestTime = time;
             pairs.addPair(time, 0);

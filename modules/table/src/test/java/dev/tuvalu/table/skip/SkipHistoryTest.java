@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.core.cluster.SwipeTime;
 import dev.tuvalu.core.data.SwipeKind;
 import dev.tuvalu.core.proto.SkipChanges;
+import dev.tuvalu.table.codec.Bytes;
 import dev.tuvalu.table.memory.TableMemory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,10 +17,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SkipHistoryTest {
     private static final long USER = 1;
+    private static final long OWNER_TIME = (1L << 43) + 1000;
 
     private record Swipe(long time, SwipeKind kind, List<Long> tags) {
         Swipe withTime(long otherTime) {
@@ -27,7 +28,7 @@ class SkipHistoryTest {
         }
     }
 
-    /** The reference has the same swipes in their order, and in the format of cluster version 1. */
+    /** The reference has the same swipes in their order, and in the format of cluster version 1, in which an approval would cancel no skip. */
     @ParameterizedTest
     @CsvSource({"12, 4, 1", "12, 4, 3", "3, 1, 1", "64, 32, 8"})
     void ordersExactTimesInAnyOrderOfArrivalWithGapsOfUpToAMonth(int window, int duration, int maxTagCount) {
@@ -40,7 +41,7 @@ class SkipHistoryTest {
                 clockNanos += 5000 + (Duration.ofDays(30).toNanos() >> random.nextInt(50));
                 swipes.add(new Swipe(
                         SwipeTime.encodeExactTime(clockNanos),
-                        random.nextInt(3) > 0 ? SwipeKind.SKIP : SwipeKind.APPROVAL,
+                        random.nextInt(3) > 0 ? SwipeKind.SKIP : SwipeKind.OTHER_SWIPE,
                         random.longs(random.nextInt(1, maxTagCount + 1), 1, 20)
                                 .distinct()
                                 .boxed()
@@ -70,9 +71,6 @@ class SkipHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A history with an exact time gives every swipe of cluster version 1 the time 0",
-            withExceptions = AssertionError.class)
     void ordersSwipesOfClusterVersion1ThatArriveAfterAnExactOne() {
         var rule = new SkipRule(12, 4);
         var first = new Swipe(1L << 43, SwipeKind.SKIP, List.of(1L));
@@ -80,7 +78,9 @@ class SkipHistoryTest {
         var exact = new Swipe(SwipeTime.encodeExactTime(0), SwipeKind.SKIP, List.of(3L));
 
         assertThat(computeHistory(rule, List.of(exact, second, first)))
-                .isEqualTo(computeHistory(rule, List.of(exact, first, second)));
+                .isEqualTo(computeHistory(rule, List.of(exact, first, second)))
+                .isEqualTo(computeHistory(rule, List.of(second, exact, first)))
+                .isEqualTo(computeHistory(rule, List.of(first, exact, second)));
     }
 
     /** Commits one step per swipe on an owner and its standby. */
@@ -94,13 +94,17 @@ class SkipHistoryTest {
                 var list = new SwipeList();
                 long[] tags = swipe.tags().stream().mapToLong(Long::longValue).toArray();
                 list.addSwipe(USER, swipe.time(), swipe.kind(), tags, tags.length);
-                SkipChanges changes = encoder.encodeSwipes(owner, list, NewUsers.NONE, 0, SkipRetention.UNLIMITED);
+                SkipChanges changes =
+                        encoder.encodeSwipes(owner, list, NewUsers.NONE, OWNER_TIME, SkipRetention.UNLIMITED);
                 owner.applyChanges(++version, 0, changes, _ -> true);
                 standby.applyChanges(version, 0, changes, _ -> true);
             }
             standby.importSegment(0, standby.exportSegment(0, true));
             assertThat(standby.digestHistories(0)).isEqualTo(owner.digestHistories(0));
-            return owner.encodeHistory(USER);
+            // The first gap is the duration, which cluster version 1 omits.
+            byte[] entries = owner.encodeHistory(USER).toByteArray();
+            Bytes.putLong(entries, 0, SwipeEntry.setGap(Bytes.getLong(entries, 0), 0));
+            return ByteString.copyFrom(entries);
         }
     }
 }

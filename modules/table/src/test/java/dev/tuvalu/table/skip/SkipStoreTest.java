@@ -3,6 +3,8 @@ package dev.tuvalu.table.skip;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.KeyRange;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +35,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SkipStoreTest {
     private static final int SEGMENT_COUNT = 4;
     private static final long OWNER_TIME = 1L << 40;
+    private static final long EXACT_TIME = SwipeTime.encodeExactTime(0);
 
     private record Swipe(long user, long time, SwipeKind kind, List<Long> tags) {}
 
@@ -51,7 +55,7 @@ class SkipStoreTest {
         standbyMemory.close();
     }
 
-    /** An approval that has left the history cannot cancel a later arrival, so the shuffled cases have none. */
+    /** The times are those of cluster version 1, in which an approval only ends a demotion. */
     @ParameterizedTest
     @CsvSource({
         "12, 4, 1, false",
@@ -114,14 +118,102 @@ class SkipStoreTest {
         assertThat(readDemotions(2)).isEmpty();
     }
 
-    @Test
-    @ExpectedToFail(value = "The skips before an approval keep their positions", withExceptions = AssertionError.class)
-    void anApprovalCancelsTheEarlierSkipsOfItsCategory() {
-        commitSwipes(List.of(createSkip(1, 10), createSkip(1, 11), new Swipe(1, 12, SwipeKind.APPROVAL, List.of(7L))));
+    @ParameterizedTest
+    @CsvSource({"APPROVAL, 2, 0", "LATE_APPROVAL, 2, 0", "APPROVAL, 1, 1", "LATE_APPROVAL, 1, 1"})
+    void anApprovalCancelsTheEarlierSkipsOfItsCategory(SwipeKind kind, int clusterVersion, int demotionCount) {
+        long time = clusterVersion == 1 ? 0 : EXACT_TIME;
+        commitSwipes(List.of(createSkip(1, time), createSkip(1, time + 1), new Swipe(1, time + 2, kind, List.of(7L))));
+        commitSwipes(Collections.nCopies(9, new Swipe(1, time + 3, SwipeKind.OTHER_SWIPE, List.of())));
 
-        commitSwipes(List.of(createSkip(1, 13)));
+        commitSwipes(List.of(createSkip(1, time + 4)));
+
+        assertThat(readDemotions(1)).hasSize(demotionCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A history keeps only the approvals among its recent swipes",
+            withExceptions = AssertionError.class)
+    void anApprovalCancelsSkipsThatArriveAfterFourLaterSwipes() {
+        commitSwipes(List.of(new Swipe(1, EXACT_TIME + 1, SwipeKind.APPROVAL, List.of(7L))));
+        commitSwipes(Collections.nCopies(4, new Swipe(1, EXACT_TIME + 2, SwipeKind.OTHER_SWIPE, List.of())));
+
+        commitSwipes(List.of(createSkip(1, EXACT_TIME), createSkip(1, EXACT_TIME), createSkip(1, EXACT_TIME + 3)));
 
         assertThat(readDemotions(1)).isEmpty();
+    }
+
+    /** Swipes are shuffled within groups of {@code groupSize}. Only a larger group than the duration can deliver a skip after its approval has left. */
+    @ParameterizedTest
+    @CsvSource({
+        "12, 4, 1, 1",
+        "12, 4, 3, 1",
+        "3, 1, 1, 1",
+        "64, 32, 8, 1",
+        "12, 4, 1, 4",
+        "5, 7, 3, 7",
+        "12, 4, 1, 40",
+        "5, 7, 3, 40"
+    })
+    void cancellationsEqualThoseOfANaiveReference(int window, int duration, int maxTagCount, int groupSize) {
+        rule = new SkipRule(window, duration);
+        var random = new Random(window + groupSize);
+        List<SwipeKind> kinds = List.of(
+                SwipeKind.OTHER_SWIPE,
+                SwipeKind.APPROVAL,
+                groupSize == 1 ? SwipeKind.LATE_APPROVAL : SwipeKind.APPROVAL);
+        var swipes = new ArrayList<Swipe>();
+        for (int index = 0; index < 600; index++) {
+            SwipeKind kind = random.nextInt(4) > 0 ? SwipeKind.SKIP : kinds.get(random.nextInt(kinds.size()));
+            List<Long> tags = random.longs(
+                            random.nextInt(12) == 0 ? 0 : random.nextInt(1, maxTagCount + 1), 1, 2 + 2L * maxTagCount)
+                    .distinct()
+                    .boxed()
+                    .toList();
+            swipes.add(new Swipe(1, EXACT_TIME + index, kind, tags));
+        }
+        Lists.partition(swipes, groupSize).forEach(group -> Collections.shuffle(group, random));
+        int changedCount = 0;
+
+        for (int end = 1; end <= swipes.size(); end++) {
+            commitSwipes(swipes.subList(end - 1, end));
+
+            List<Swipe> arrived = swipes.subList(0, end);
+            List<Long> expected = computeExpectedDemotions(applyCancellations(arrived), 1);
+            List<Long> uncancelled = computeExpectedDemotions(arrived, 1);
+            if (groupSize <= duration) {
+                assertThat(readDemotions(1)).isEqualTo(expected);
+            } else {
+                assertThat(readDemotions(1)).filteredOn(expected::contains).hasSameSizeAs(expected);
+                assertThat(readDemotions(1)).isSubsetOf(uncancelled);
+            }
+            assertThat(standby.digestHistories(1)).isEqualTo(owner.digestHistories(1));
+            changedCount += readDemotions(1).equals(uncancelled) ? 0 : 1;
+        }
+        assertThat(changedCount).isPositive();
+    }
+
+    @Test
+    void aLateApprovalOfAUserWithoutAHistoryIsEqualOnEveryCopy() {
+        commitSwipes(
+                List.of(createSkip(2, EXACT_TIME), new Swipe(1, EXACT_TIME, SwipeKind.LATE_APPROVAL, List.of(7L))));
+        assertThat(standby.digestHistories(1)).isEqualTo(owner.digestHistories(1));
+
+        commitSwipes(Collections.nCopies(3, createSkip(1, EXACT_TIME + 1)));
+
+        assertThat(readDemotions(1)).containsExactly(7L);
+    }
+
+    @Test
+    void aHigherDurationKeepsAnEndedDemotionEnded() {
+        commitSwipes(Collections.nCopies(3, createSkip(1, EXACT_TIME)));
+        commitSwipes(Collections.nCopies(10, new Swipe(1, EXACT_TIME + 1, SwipeKind.OTHER_SWIPE, List.of())));
+        rule = new SkipRule(12, 8);
+
+        commitSwipes(Collections.nCopies(3, new Swipe(1, EXACT_TIME + 2, SwipeKind.SKIP, List.of(8L))));
+
+        assertThat(readDemotions(1)).containsExactly(8L);
+        assertThat(standby.digestHistories(1)).isEqualTo(owner.digestHistories(1));
     }
 
     @ParameterizedTest
@@ -295,10 +387,27 @@ class SkipStoreTest {
         assertThat(owner.encodeHistory(user)).isEmpty();
     }
 
+    /** Removes from each skip the categories of all later approvals. */
+    private static List<Swipe> applyCancellations(List<Swipe> swipes) {
+        var approvedTags = new HashSet<Long>();
+        var results = new ArrayList<Swipe>();
+        for (Swipe swipe :
+                Ordering.from(Comparator.comparingLong(Swipe::time)).reverse().sortedCopy(swipes)) {
+            if (swipe.kind() == SwipeKind.APPROVAL || swipe.kind() == SwipeKind.LATE_APPROVAL) {
+                approvedTags.addAll(swipe.tags());
+            }
+            List<Long> tags = swipe.tags().stream()
+                    .filter(tag -> !approvedTags.contains(tag))
+                    .toList();
+            results.add(new Swipe(swipe.user(), swipe.time(), swipe.kind(), tags));
+        }
+        return results;
+    }
+
     /** Applies the rule's words to all of a user's swipes. */
     private List<Long> computeExpectedDemotions(List<Swipe> allSwipes, long user) {
         List<Swipe> swipes = allSwipes.stream()
-                .filter(swipe -> swipe.user() == user)
+                .filter(swipe -> swipe.user() == user && swipe.kind() != SwipeKind.LATE_APPROVAL)
                 .sorted(Comparator.comparingLong(Swipe::time))
                 .toList()
                 .reversed();
