@@ -51,6 +51,36 @@ skips then often ended as three skips and three views.
 - The first limit on records was one per ten rows of memory, with 256 per segment as its minimum. A simulated cluster with rows on disk lost
   active demotions to 1,500 new users, so a shard now keeps at least 131,072.
 
+## Cancelling skips
+
+The cancellation above was restored for cluster version 2, whose [times are exact](swipe-order.md). Exact times do not make it independent of the order of arrival: a delayed skip can
+belong to any category, so a history would need the latest approval of every category, and all slots of a segment have the width of its longest record. Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| Only the latest four approvals cancel | Independent of the order, but a record grows from 24 to 30 words, and a cancelled skip counts again after four finished clips. |
+| Keep approvals until every partition has passed them | Exact up to a cap. One fast user or one backlog widens a whole segment for good, which evicts other users' records. |
+| **An approval marks the earlier skips when it arrives** | No memory, and exact unless a skip is overtaken. |
+
+A marked skip keeps its tag and its position. An arriving skip is cancelled by any later approval or marked skip of its category that the history still has.
+It escapes if a late approval, or an approval and four further swipes, were trained before it. It then counts as every skip did before, so no order of arrival loses a demotion
+or adds one that the previous rule lacked. `cancellationsEqualThoseOfANaiveReference` checks both bounds, and equality for swipes that are shuffled in groups of four.
+
+A late approval has the time of its own event, because it does not name its swipe. So it also cancels the skips between the two.
+
+`SkipRecordBenchmark 400000 4 6` ran three times, with both versions side by side on an overloaded host. Half of its swipes are approvals, so fewer users have demotions now.
+
+| | Before | With cancellations and the duration |
+|---|---|---|
+| Nanoseconds per swipe: encode + owner + standby | 606, 604, 846 | 495, 702, 892 |
+| Nanoseconds per swipe on a replica | 53, 44, 53 | 27, 34, 31 |
+| Bytes per swipe to a replica | 1.3 | 0.7 |
+
+## Ties among demoted scores
+
+A score is a 32-bit float that depends on no other candidate. Distinct predictions times up to 257 depths exceed its values, so some ties are unavoidable; `top_k` resolves them.
+Weighted sums could tie less often in ranges of negative floats, as probabilities do in small ones. That is untried.
+
 ## Speed
 
 The target was 1.15 times the trainer cores of release 0.2.0, at its freshness. **It is missed.** A wrong guess: the estimate was 0.35 us per event. Each swipe
