@@ -70,6 +70,18 @@ class ExportTest {
     }
 
     @Test
+    void exportsSegmentsWhileReceivedStepsWaitToBeApplied() {
+        var scenario = Scenario.startBusy(SPEC);
+        var _ = new ScoringOverload(scenario.simulator, List.of(getReplica(scenario)), Duration.ofMillis(20));
+        scenario.simulator.runFor(Duration.ofSeconds(1));
+
+        ExportShardResponse part = exportPart(scenario, ExportShardRequest.getDefaultInstance());
+
+        assertThat(part.getStepsList()).isEmpty();
+        assertThat(part.getSegmentsList()).isNotEmpty();
+    }
+
+    @Test
     void refusesAVersionOutsideTheWindowAndASegmentOutsideTheShard() {
         var scenario = Scenario.startIdle(SPEC.withOverrides("catch_up.window_size=1"));
         var request = ExportShardRequest.newBuilder().setFirstSegment(1);
