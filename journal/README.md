@@ -69,6 +69,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 
 - [Fan-out to 60 replicas](fan-out.md)
 - [Relays that survive a rack](relay-failover.md)
+- [Steps and snapshots yield to scoring](scoring-priority.md)
 - [Partitioned serving](partitioned-serving.md)
 - [Long polls, heartbeats and one follower](streams-and-placement.md)
 - [Streams, a common tick, and work beside the commits](common-tick.md)
