@@ -38,6 +38,9 @@ Its speed varied threefold between runs, so goodput compares only within a row. 
 | Java client, 40,000 | 3,375, 434, 3,588 | 42, 31, 29 | 7,003, 6,778, 7,270 | 4,831, 7,606, 7,889 |
 | Plain gRPC, 18,000 | 1,884, 1,917, 1,901 | **79**, 45, 34 | 7,155, 7,803, 7,043 | **2,874, 4,249, 6,167** |
 
+With `bench --no-failover` at 20,000, two consecutive runs per release had a p99 of 319 and 213 ms before, and 28 and 18 after, with no second above 30.
+They served 8,846 and 12,260 requests/s before, and **4,841** and 10,595 after. Whether the first run's loss is noise or compilation is unknown.
+
 Single runs on a warm replica, before the rule for recurrences:
 
 | Offered per second | Goodput | p99 of the admitted, ms |
