@@ -26,3 +26,8 @@ The heaps of the test JVMs are limited to 8 GB, and 4 for acceptance tests. A ru
 A model that had written none of the changes read them all. It found that new capacity tests had replaced the file of `MembershipChangeTest`, whose tests were restored and passed.
 Two memory bounds had become looser and were tightened. It also found six races by reading, most in the new tests of failed writes, and all were removed.
 `ThrottledHealthIT` now needs one sample in a minute in which the replica is slow and ready, so it would miss a readiness that flaps. The ingest module's tests run only at the highest cluster version.
+
+## The health check of the examples
+
+`ExamplesIT` asked each role's gRPC health service once, directly after `up`. At a load of 240, a trainer stalled for over 3 s during the start, and took its shards back in the second of that check,
+which got `NOT_SERVING`. The output does not name the node, so that cause is inferred from the logs. The test now waits for `SERVING`.
