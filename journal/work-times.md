@@ -38,6 +38,9 @@ No measurement of an idle node predicts its speed under load. A synthetic load w
 Instead a node stays slow while its probes take twice as long as those of working peers, and then for eight periods, as long as its role is busy.
 A trainer that is slow whenever it has work now gets it back three times in 15 minutes, for 3 s each.
 
+At first the probes of an idle node counted without a time limit, and after any symptom. A model reviewer showed that a healthy trainer with round trips of 9 ms among peers with 4 then stayed slow for good
+after one stall. They now count only for five minutes after slow work that was measured under load.
+
 ## Results
 
 The simulator ran nine trainers with nine shards, of which three ran for 8 ms in every 41 to 45. Times are from a batch's sending until a replica reflects it, 4 to 7 s after the onset, for one seed.

@@ -38,6 +38,12 @@ final class WorkTimes {
     /** Limits the weight of one comparison after a pause of the controller. */
     private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(400).toNanos();
 
+    /**
+     * How long after its slow work a node's probes alone keep it slow. A healthy node whose round trips are a few
+     * milliseconds longer than its peers' would otherwise never regain its work.
+     */
+    private static final long MAX_IDLE_NANOS = Duration.ofMinutes(5).toNanos();
+
     /** A new process compiles its code for about this long. */
     private static final Duration MIN_UPTIME = Duration.ofSeconds(20);
 
@@ -46,6 +52,9 @@ final class WorkTimes {
 
     /** For each node, the time as an outlier less the time as none, so that a symptom may be intermittent. */
     private Map<String, Long> outlierNanosByName = Map.of();
+
+    /** When each node last had {@code SLOW_WORK} while it was appending, for {@link #MAX_IDLE_NANOS}. */
+    private final Map<String, Long> slowWorkNanosByName = new HashMap<>();
 
     private Map<String, FailureReason> failureReasons = Map.of();
     private Multiset<String> workCounts = HashMultiset.create();
@@ -60,6 +69,7 @@ final class WorkTimes {
         Map<String, Long> previousNanos = outlierNanosByName;
         outlierNanosByName = new HashMap<>();
         failureReasons = new HashMap<>();
+        slowWorkNanosByName.values().removeIf(nanos -> nowNanos - nanos > MAX_IDLE_NANOS);
         List<LiveNode> measured =
                 nodes.stream().filter(node -> node.getReport().hasLoad()).toList();
         Map<LiveNode, Integer> roundTripMicros = new HashMap<>();
@@ -81,6 +91,9 @@ final class WorkTimes {
                 outlierNanosByName.put(name, outlierNanos);
                 if (reason != null && outlierNanos >= MIN_OUTLIER_NANOS) {
                     failureReasons.put(name, reason);
+                    if (reason == FailureReason.SLOW_WORK && isAppending(node)) {
+                        slowWorkNanosByName.put(name, nowNanos);
+                    }
                 }
             }
         }
@@ -112,7 +125,7 @@ final class WorkTimes {
         boolean isWorkSlow = SLOW_WORK.isExceeded(appendMicros, peerAppendMicros)
                 || SLOW_WORK.isExceeded(probeMicros, peerProbeMicros);
         // An idle node looks faster than it would be with work, so its probes alone keep it slow.
-        boolean isIdle = isSlow && !isAppending(node);
+        boolean isIdle = isSlow && !isAppending(node) && slowWorkNanosByName.containsKey(node.getName());
         return (isWorkSlow || isIdle) && SLOW_PROBES.isExceeded(probeMicros, peerProbeMicros)
                 ? FailureReason.SLOW_WORK
                 : null;

@@ -48,6 +48,13 @@ final class WorkTimesTest {
             appendMicros = 40_000;
             probeMicros = 12_000;
         }
+
+        /** Sets the times of a healthy trainer whose round trips take 5 ms more than its peers'. */
+        void addDistance() {
+            appendMicros = HEALTHY_APPEND_MICROS + 5_000;
+            probeMicros = HEALTHY_PROBE_MICROS + 5_000;
+            idleProbeMicros = probeMicros;
+        }
     }
 
     private final FailureDetector detector = new FailureDetector(ControllerSettings.fromConfig(ConfigFactory.load()));
@@ -82,6 +89,31 @@ final class WorkTimesTest {
 
         assertThat(runFor(300)).isEqualTo(listNames(0, 1));
         assertThat(trainers.getFirst().markCount).isEqualTo(1);
+    }
+
+    @Test
+    void distantTrainerRegainsItsWorkAfterAnotherSymptom() {
+        Trainer distant = trainers.getFirst();
+        distant.addDistance();
+        assertThat(runFor(30)).isEmpty();
+        distant.appendMicros = 2_000_000;
+        assertThat(runFor(3)).isEqualTo(listNames(0, 1));
+
+        distant.addDistance();
+
+        assertThat(runFor(125)).isEmpty();
+    }
+
+    @Test
+    void distantTrainerRegainsItsWorkWithin8MinutesOfSlowWork() {
+        Trainer distant = trainers.getFirst();
+        distant.addDistance();
+        distant.withholdCpu();
+        assertThat(runFor(3)).isEqualTo(listNames(0, 1));
+
+        distant.addDistance();
+
+        assertThat(runFor(8 * 60)).isEmpty();
     }
 
     @Test
