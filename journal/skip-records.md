@@ -63,10 +63,11 @@ belong to any category, so a history would need the latest approval of every cat
 | **An approval marks the earlier skips when it arrives** | No memory, and exact unless a skip is overtaken. |
 
 A marked skip keeps its tag and its position. An arriving skip is cancelled by any later approval or marked skip of its category that the history still has.
-It escapes if a late approval, or an approval and four further swipes, were trained before it. It then counts as every skip did before, so no order of arrival loses a demotion
+It escapes if an approval and four further swipes were trained before it. It then counts as every skip did before, so no order of arrival loses a demotion
 or adds one that the previous rule lacked. `cancellationsEqualThoseOfANaiveReference` checks both bounds, and equality for swipes that are shuffled in groups of four.
 
-A late approval has the time of its own event, because it does not name its swipe. So it also cancels the skips between the two.
+At first a late like and every positive label cancelled too, which [lost demotions](bugs/late-labels-and-hates-cancelled-skips.md). A late event does not name its swipe,
+and a history drops its older approvals, so even cancelling one skip per late like can cancel the wrong one. Late events therefore have no effect.
 
 `SkipRecordBenchmark 400000 4 6` ran three times, with both versions side by side on an overloaded host. Half of its swipes are approvals, so fewer users have demotions now.
 

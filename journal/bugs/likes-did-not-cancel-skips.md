@@ -4,6 +4,6 @@
 
 **Cause.** An approval only ended the current demotion, and late events had no part in the rule.
 
-**Fix.** From cluster version 2, an approval or a late one marks the category's earlier skips as cancelled. [The design](../skip-records.md#cancelling-skips) has the options, the cost and the case that remains.
+**Fix.** From cluster version 2, an approval marks the category's earlier skips as cancelled. [The design](../skip-records.md#cancelling-skips) has the options, the cost and the cases that remain, among them the late likes.
 
 **Tests.** `SkipStoreTest.anApprovalCancelsTheEarlierSkipsOfItsCategory` and `cancellationsEqualThoseOfANaiveReference`, and `SkipRecordTest.aLikeCancelsEarlierSkipsAlsoAcrossARestore`.

@@ -124,8 +124,8 @@ class RankerIT {
             ScoreResponse newUser = responses.getLast();
             assertThat(newUser.getIndexesList()).containsExactly(0, 1);
             for (ScoreResponse response : responses.subList(0, 2)) {
-                // Four late likes of another category are no swipes, so the demotion lasts. They have raised the user's
-                // likes.
+                // Four late events have not ended the demotion, and have raised the user's likes of the other candidate
+                // too.
                 assertThat(response.getIndexesList()).containsExactly(1, 0);
                 assertThat(response.getObjectivePredictions(2).getScores(0))
                         .isGreaterThan(newUser.getObjectivePredictions(2).getScores(1));
@@ -137,10 +137,9 @@ class RankerIT {
         }
     }
 
-    /** Sends three skips, and four late likes of another category. */
+    /** Sends three skips and four late likes. */
     private static void sendThroughClient(TuvaluClient client, int user) {
         FeatureValues values = setUser(createCandidate(SKIPPED_CATEGORY, 200), user);
-        FeatureValues likedValues = setUser(createCandidate(SKIPPED_CATEGORY + 1, 200), user);
         List<String> features = Stream.concat(Stream.of("user", "tab", "user_activity"), CANDIDATE_FEATURES.stream())
                 .toList();
         try (var sender = new EventSender(client, features, 100, Duration.ofMinutes(1))) {
@@ -149,7 +148,7 @@ class RankerIT {
                         event < 3
                                 ? new LabeledEvent(values, Map.of("watch_time_s", 1.5, "like", false))
                                         .withWeights(Map.of("watch_time_s", 0.5))
-                                : new LabeledEvent(likedValues, Map.of("like", 0.75)).withLate(true));
+                                : new LabeledEvent(values, Map.of("like", 0.75)).withLate(true));
             }
             sender.flushEvents().join();
         }
@@ -167,8 +166,8 @@ class RankerIT {
                 for (String outcome : List.of(
                         skip, skip, skip, "'late': true", "'labels': {'watch_time_s': -1}", like, like, like, like)) {
                     String event =
-                            "{'user': %d, 'tab': 1, 'user_activity': 'full_active', 'clip': 7, 'author': 7, 'category': %d, 'duration_s': 200, %s}"
-                                    .formatted(user, SKIPPED_CATEGORY + (outcome.equals(like) ? 1 : 0), outcome);
+                            "{'user': %d, 'tab': 1, 'user_activity': 'full_active', 'clip': 7, 'author': 7, 'category': 7, 'duration_s': 200, %s}"
+                                    .formatted(user, outcome);
                     var _ = producer.send(new ProducerRecord<>("events", event.replace('\'', '"')));
                 }
             }

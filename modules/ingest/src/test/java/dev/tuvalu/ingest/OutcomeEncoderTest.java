@@ -95,7 +95,7 @@ class OutcomeEncoderTest {
             [watch, like] | skip_below = 3    | 1   | 1   | false | APPROVAL
             [watch, like] | skip_below = 3    | 1   | 0.2 | false | SKIP
             [watch, like] | skip_below = 3    | 1   | 0   | true  | NO_SWIPE
-            [watch, like] | skip_below = 3    | 90  | 1   | true  | LATE_APPROVAL
+            [watch, like] | skip_below = 3    | 90  | 1   | true  | NO_SWIPE
             [watch, like] | skip_below = null | 0   |     | false | SKIP
             [watch, like] | skip_below = null | 0.1 |     | false | APPROVAL
             [like, watch] | skip_below = null | 25  | 0   | false | SKIP
@@ -108,6 +108,20 @@ class OutcomeEncoderTest {
         outcomes.addLateFlag(isLate);
         addEvent(watch, like);
         Config config = parseConfig("%s, model.objectives = %s, objectives.watch.%s".formatted(WATCH, objectives, key));
+        Schema schema = Schema.fromConfig(config);
+
+        assertThat(new SwipeClassifier(schema, ObjectiveKeys.readSkipThresholds(config))
+                        .classifyEvent(decodeLabels(schema), 0))
+                .isEqualTo(expectedKind);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"90, 0, 0, APPROVAL", "0, 1, 1, APPROVAL", "0, 0, 1, WEAK_APPROVAL", "90, 0, 1, WEAK_APPROVAL"})
+    void aPositiveLabelOfAnUnknownObjectiveIsAWeakApproval(
+            float watch, float like, float hate, SwipeKind expectedKind) {
+        outcomes.addLabel("hate", hate);
+        addEvent(watch, like);
+        Config config = parseConfig(WATCH + ", model.objectives = [watch, like, hate]");
         Schema schema = Schema.fromConfig(config);
 
         assertThat(new SwipeClassifier(schema, ObjectiveKeys.readSkipThresholds(config))

@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.LabelColumn;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -28,11 +29,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The reaction to skips on every replica of a cluster. Each swipe is a batch, which has one event of each user. */
 class SkipRecordTest {
     private static final ClusterSpec SPEC =
             ClusterSpec.DEFAULT.withOverrides("cluster.partitions=3", "checkpoint.interval=1s");
+    private static final ClusterSpec OBJECTIVES_SPEC =
+            SPEC.withOverrides("model.objectives=[finish,like,hate]", "actions.hate=true");
+    private static final String LATE_PREFIX = "late-";
     private static final long[] USERS = LongStream.range(100, 112).toArray();
     private static final List<Long> CATEGORIES = List.of(0L, 1L, 2L);
     private static final int CATEGORY_FEATURE = 3;
@@ -164,6 +170,36 @@ class SkipRecordTest {
         assertDemotions(fixture.scenario, sendSwipes(fixture.scenario, "skip 0"), 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "finish 0, skip 0, skip 0, skip 0, late-like 0",
+                "finish 0, skip 0, skip 0, late-like 0, skip 0",
+                "skip 0, late-hate 0, skip 0, late-hate 0, skip 0, late-hate 0"
+            })
+    void threeConsecutiveSkipsDemoteDespiteLateLabels(String swipes) {
+        var scenario = Scenario.startIdle(OBJECTIVES_SPEC);
+
+        assertDemotions(scenario, sendSwipes(scenario, swipes), 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A late event does not identify its swipe", withExceptions = AssertionError.class)
+    void aLateLikeCancelsTheSkipOfItsOwnSwipe() {
+        var scenario = Scenario.startIdle(OBJECTIVES_SPEC);
+
+        assertDemotions(scenario, sendSwipes(scenario, "skip 0, late-like 0, skip 0, late-like 0, skip 0"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"like, false", "finish, false", "hate, true"})
+    void everyApprovalEndsADemotionButAHateCancelsNoSkip(String action, boolean keepsSkips) {
+        var scenario = Scenario.startIdle(OBJECTIVES_SPEC);
+        assertDemotions(scenario, sendSwipes(scenario, "skip 0, skip 0, skip 0, " + action + " 0"));
+
+        assertDemotions(scenario, sendSwipes(scenario, "skip 0"), keepsSkips ? new int[] {0} : new int[0]);
+    }
+
     @Test
     void skipFlagOverridesTheAction() {
         var scenario = Scenario.startIdle(SPEC);
@@ -264,7 +300,7 @@ class SkipRecordTest {
         }
     }
 
-    /** Sends each "ACTION CATEGORY [SKIP_FLAG]" of {@code swipes} after the acknowledgement of the previous one. */
+    /** Sends each "ACTION CATEGORY [SKIP_FLAG]" of {@code swipes} after the acknowledgement of the previous one. The action "late-OBJECTIVE" is a late label. */
     static Token sendSwipes(Scenario scenario, String swipes) {
         Token token = Token.EMPTY;
         for (String swipe : swipes.split(", ", -1)) {
@@ -272,12 +308,21 @@ class SkipRecordTest {
             SendEventsRequest.Builder batch = scenario.requests
                     .createBatch(USERS)
                     .clearActionNames()
-                    .addActionNames(fields[0])
-                    .setActions(ByteString.copyFrom(new byte[USERS.length]));
+                    .clearActions()
+                    .clearLabels()
+                    .clearWeights()
+                    .clearSkips()
+                    .clearLate();
+            if (fields[0].startsWith(LATE_PREFIX)) {
+                batch.setLate(repeatByte(1))
+                        .addLabels(LabelColumn.newBuilder()
+                                .setObjective(fields[0].substring(LATE_PREFIX.length()))
+                                .setValues(repeatByte(1)));
+            } else {
+                batch.addActionNames(fields[0]).setActions(repeatByte(0));
+            }
             if (fields.length > 2) {
-                var flags = new byte[USERS.length];
-                Arrays.fill(flags, (byte) (Boolean.parseBoolean(fields[2]) ? 1 : 0));
-                batch.setSkips(ByteString.copyFrom(flags));
+                batch.setSkips(repeatByte(Boolean.parseBoolean(fields[2]) ? 1 : 0));
             }
             for (int event = 0; event < USERS.length; event++) {
                 batch.getColumnsBuilder(CATEGORY_FEATURE).setIds(event, Long.parseLong(fields[1]));
@@ -286,6 +331,12 @@ class SkipRecordTest {
                     scenario.cluster.awaitResult(scenario.traffic.sendBatch(batch.build()), Scenario.TIMEOUT));
         }
         return token;
+    }
+
+    private static ByteString repeatByte(int value) {
+        var bytes = new byte[USERS.length];
+        Arrays.fill(bytes, (byte) value);
+        return ByteString.copyFrom(bytes);
     }
 
     /** Asserts that on every replica exactly {@code expected}, from the lowest score on, have scores below their predictions. */

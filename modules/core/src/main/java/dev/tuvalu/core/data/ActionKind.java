@@ -14,7 +14,7 @@ public enum ActionKind {
 
     static final String VIEW = "view";
 
-    private static final ImmutableSet<String> FEEDBACK_ACTIONS = ImmutableSet.of("finish", "like", "share");
+    static final ImmutableSet<String> FEEDBACK_ACTIONS = ImmutableSet.of("finish", "like", "share");
 
     private final byte code;
 

@@ -4,9 +4,9 @@ package dev.tuvalu.core.data;
 public enum SwipeKind {
     NO_SWIPE,
     SKIP,
-    /** A swipe that ends the reaction to its category, such as a like or a finish. */
+    /** A swipe that ends the reaction to its category and cancels its earlier skips, such as a like or a finish. */
     APPROVAL,
-    OTHER_SWIPE,
-    /** A late event with an approval's label. It cancels skips as an approval does, but is no swipe. */
-    LATE_APPROVAL
+    /** Ends the reaction, but cancels no skip: its positive label is of an objective that may mean dislike, such as {@code hate}. */
+    WEAK_APPROVAL,
+    OTHER_SWIPE
 }

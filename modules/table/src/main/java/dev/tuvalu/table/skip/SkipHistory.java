@@ -160,9 +160,6 @@ final class SkipHistory {
             return addSwipeByGaps(swipes, pair, time, ownerTime, rule);
         }
         long entry = swipes.getEntry(pair);
-        if (SwipeEntry.isCancellation(entry) && length == FIRST_ENTRY) {
-            return false;
-        }
         if (!hasExactTimes) {
             convertGaps(ownerTime);
         }
@@ -177,9 +174,6 @@ final class SkipHistory {
         }
         for (int index = 0; index != count && SwipeEntry.cancelsSkips(entry); index++) {
             cancelSkips(start, SwipeEntry.getTag(swipes.getEntry(pair + index)));
-        }
-        if (SwipeEntry.isCancellation(entry)) {
-            return false;
         }
         if (start == FIRST_ENTRY && count == 1) {
             int skipCount = tryPrependEntry(entry, exactTime, rule);

@@ -11,8 +11,8 @@ import jdk.incubator.vector.VectorOperators;
  *
  * <pre>
  * 40 bits  the category's tag; 0 for a swipe without a category
- *  2 bits  1 for a skip, 2 for an approval, 3 for another swipe. From cluster version 2, 0 is a <i>cancellation</i> of the category's
- *          earlier skips: a late approval in a {@link SwipeList}, and a cancelled skip in a history
+ *  2 bits  1 for a skip, 2 for an approval, 3 for another swipe. From cluster version 2, 3 with a tag is a weak
+ *          approval, and 0 is a <i>cancellation</i>: a skip in a history that a later approval has cancelled
  *  1 bit   set in each further category of a swipe
  * 21 bits  the <i>gap</i>. In a history with exact times, it has the high bits of the entry's time. In one of cluster version 1, it is
  *          the time until the next later entry, which saturates at 9 minutes.
@@ -50,8 +50,7 @@ public final class SwipeEntry {
         long kindBits = switch (kind) {
             case SKIP -> SKIP;
             case APPROVAL -> APPROVAL;
-            case LATE_APPROVAL -> CANCELLATION;
-            case OTHER_SWIPE, NO_SWIPE -> OTHER_SWIPE;
+            case WEAK_APPROVAL, OTHER_SWIPE, NO_SWIPE -> OTHER_SWIPE;
         };
         return tag | kindBits | (isContinuation ? CONTINUATION : 0);
     }
@@ -101,8 +100,9 @@ public final class SwipeEntry {
         return (int) (entry >>> (TAG_BITS + 1)) & 1;
     }
 
+    /** Also matches a weak approval. {@code tag} is not {@link #NO_TAG}. */
     static boolean isApprovalOf(long entry, long tag) {
-        return (entry & (KIND_MASK | TAG_MASK)) == (APPROVAL | tag);
+        return (entry & (APPROVAL | TAG_MASK)) == (APPROVAL | tag);
     }
 
     static boolean isContinuation(long entry) {

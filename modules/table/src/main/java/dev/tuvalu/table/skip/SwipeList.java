@@ -18,20 +18,19 @@ public final class SwipeList {
     private long latestTime;
 
     /**
-     * Adds a swipe of the first {@code tagCount} {@code tags}, which are distinct and at most {@link SwipeEntry#MAX_CATEGORIES}. A late approval is
-     * omitted if it has no category, or a time of cluster version 1, which has no entry for it.
+     * Adds a swipe of the first {@code tagCount} {@code tags}, which are distinct and at most {@link SwipeEntry#MAX_CATEGORIES}. {@link
+     * SwipeKind#OTHER_SWIPE} has no tags. Cluster version 1 has one kind of approval, which cancels no skip.
      */
     public void addSwipe(long userHash, long time, SwipeKind kind, long[] tags, int tagCount) {
-        if (kind == SwipeKind.LATE_APPROVAL && (tagCount == 0 || !SwipeTime.isExact(time))) {
-            return;
-        }
+        checkArgument(kind != SwipeKind.OTHER_SWIPE || tagCount == 0, "tagCount is %s; expected 0", tagCount);
+        SwipeKind storedKind = kind == SwipeKind.WEAK_APPROVAL && !SwipeTime.isExact(time) ? SwipeKind.APPROVAL : kind;
         if (pairs.getSize() == 0 || time != latestTime) {
             latestTime = time;
             pairs.addPair(time, 0);
         }
-        pairs.addPair(userHash, SwipeEntry.createEntry(kind, tagCount == 0 ? SwipeEntry.NO_TAG : tags[0], false));
+        pairs.addPair(userHash, SwipeEntry.createEntry(storedKind, tagCount == 0 ? SwipeEntry.NO_TAG : tags[0], false));
         for (int index = 1; index < tagCount; index++) {
-            pairs.addPair(userHash, SwipeEntry.createEntry(kind, tags[index], true));
+            pairs.addPair(userHash, SwipeEntry.createEntry(storedKind, tags[index], true));
         }
     }
 

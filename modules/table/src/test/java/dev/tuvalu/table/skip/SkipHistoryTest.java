@@ -28,7 +28,7 @@ class SkipHistoryTest {
         }
     }
 
-    /** The reference has the same swipes in their order, and in the format of cluster version 1, in which an approval would cancel no skip. */
+    /** The reference has the same swipes in their order, and in the format of cluster version 1, in which every approval is weak. */
     @ParameterizedTest
     @CsvSource({"12, 4, 1", "12, 4, 3", "3, 1, 1", "64, 32, 8"})
     void ordersExactTimesInAnyOrderOfArrivalWithGapsOfUpToAMonth(int window, int duration, int maxTagCount) {
@@ -41,7 +41,7 @@ class SkipHistoryTest {
                 clockNanos += 5000 + (Duration.ofDays(30).toNanos() >> random.nextInt(50));
                 swipes.add(new Swipe(
                         SwipeTime.encodeExactTime(clockNanos),
-                        random.nextInt(3) > 0 ? SwipeKind.SKIP : SwipeKind.OTHER_SWIPE,
+                        random.nextInt(3) > 0 ? SwipeKind.SKIP : SwipeKind.WEAK_APPROVAL,
                         random.longs(random.nextInt(1, maxTagCount + 1), 1, 20)
                                 .distinct()
                                 .boxed()
@@ -104,6 +104,11 @@ class SkipHistoryTest {
             // The first gap is the duration, which cluster version 1 omits.
             byte[] entries = owner.encodeHistory(USER).toByteArray();
             Bytes.putLong(entries, 0, SwipeEntry.setGap(Bytes.getLong(entries, 0), 0));
+            // That version also gives a weak approval the kind bits of any other.
+            for (int offset = 0; offset < entries.length; offset += Long.BYTES) {
+                long entry = Bytes.getLong(entries, offset);
+                Bytes.putLong(entries, offset, entry | (long) SwipeEntry.countNonSkip(entry) << SwipeEntry.TAG_BITS);
+            }
             return ByteString.copyFrom(entries);
         }
     }

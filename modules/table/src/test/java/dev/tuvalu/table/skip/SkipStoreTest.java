@@ -119,7 +119,7 @@ class SkipStoreTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"APPROVAL, 2, 0", "LATE_APPROVAL, 2, 0", "APPROVAL, 1, 1", "LATE_APPROVAL, 1, 1"})
+    @CsvSource({"APPROVAL, 2, 0", "WEAK_APPROVAL, 2, 1", "APPROVAL, 1, 1", "WEAK_APPROVAL, 1, 1"})
     void anApprovalCancelsTheEarlierSkipsOfItsCategory(SwipeKind kind, int clusterVersion, int demotionCount) {
         long time = clusterVersion == 1 ? 0 : EXACT_TIME;
         commitSwipes(List.of(createSkip(1, time), createSkip(1, time + 1), new Swipe(1, time + 2, kind, List.of(7L))));
@@ -158,10 +158,8 @@ class SkipStoreTest {
     void cancellationsEqualThoseOfANaiveReference(int window, int duration, int maxTagCount, int groupSize) {
         rule = new SkipRule(window, duration);
         var random = new Random(window + groupSize);
-        List<SwipeKind> kinds = List.of(
-                SwipeKind.OTHER_SWIPE,
-                SwipeKind.APPROVAL,
-                groupSize == 1 ? SwipeKind.LATE_APPROVAL : SwipeKind.APPROVAL);
+        List<SwipeKind> kinds =
+                List.of(SwipeKind.OTHER_SWIPE, SwipeKind.APPROVAL, SwipeKind.APPROVAL, SwipeKind.WEAK_APPROVAL);
         var swipes = new ArrayList<Swipe>();
         for (int index = 0; index < 600; index++) {
             SwipeKind kind = random.nextInt(4) > 0 ? SwipeKind.SKIP : kinds.get(random.nextInt(kinds.size()));
@@ -191,17 +189,6 @@ class SkipStoreTest {
             changedCount += readDemotions(1).equals(uncancelled) ? 0 : 1;
         }
         assertThat(changedCount).isPositive();
-    }
-
-    @Test
-    void aLateApprovalOfAUserWithoutAHistoryIsEqualOnEveryCopy() {
-        commitSwipes(
-                List.of(createSkip(2, EXACT_TIME), new Swipe(1, EXACT_TIME, SwipeKind.LATE_APPROVAL, List.of(7L))));
-        assertThat(standby.digestHistories(1)).isEqualTo(owner.digestHistories(1));
-
-        commitSwipes(Collections.nCopies(3, createSkip(1, EXACT_TIME + 1)));
-
-        assertThat(readDemotions(1)).containsExactly(7L);
     }
 
     @Test
@@ -393,11 +380,11 @@ class SkipStoreTest {
         var results = new ArrayList<Swipe>();
         for (Swipe swipe :
                 Ordering.from(Comparator.comparingLong(Swipe::time)).reverse().sortedCopy(swipes)) {
-            if (swipe.kind() == SwipeKind.APPROVAL || swipe.kind() == SwipeKind.LATE_APPROVAL) {
+            if (swipe.kind() == SwipeKind.APPROVAL) {
                 approvedTags.addAll(swipe.tags());
             }
             List<Long> tags = swipe.tags().stream()
-                    .filter(tag -> !approvedTags.contains(tag))
+                    .filter(tag -> swipe.kind() != SwipeKind.SKIP || !approvedTags.contains(tag))
                     .toList();
             results.add(new Swipe(swipe.user(), swipe.time(), swipe.kind(), tags));
         }
@@ -407,7 +394,7 @@ class SkipStoreTest {
     /** Applies the rule's words to all of a user's swipes. */
     private List<Long> computeExpectedDemotions(List<Swipe> allSwipes, long user) {
         List<Swipe> swipes = allSwipes.stream()
-                .filter(swipe -> swipe.user() == user && swipe.kind() != SwipeKind.LATE_APPROVAL)
+                .filter(swipe -> swipe.user() == user)
                 .sorted(Comparator.comparingLong(Swipe::time))
                 .toList()
                 .reversed();
@@ -424,8 +411,8 @@ class SkipStoreTest {
     private boolean completesRun(List<Swipe> latestFirst, int index, long tag) {
         boolean isEnded = latestFirst.stream()
                 .limit(index)
-                .anyMatch(swipe ->
-                        swipe.kind() == SwipeKind.APPROVAL && swipe.tags().contains(tag));
+                .anyMatch(swipe -> (swipe.kind() == SwipeKind.APPROVAL || swipe.kind() == SwipeKind.WEAK_APPROVAL)
+                        && swipe.tags().contains(tag));
         return !isEnded
                 && latestFirst.get(index).kind() == SwipeKind.SKIP
                 && latestFirst.get(index).tags().contains(tag)
@@ -475,7 +462,7 @@ class SkipStoreTest {
                     swipe.time(),
                     swipe.kind(),
                     Longs.toArray(swipe.tags()),
-                    swipe.tags().size());
+                    swipe.kind() == SwipeKind.OTHER_SWIPE ? 0 : swipe.tags().size());
         }
         commitChanges(new SkipEncoder(rule).encodeSwipes(owner, list, newUsers, OWNER_TIME, retention));
     }
