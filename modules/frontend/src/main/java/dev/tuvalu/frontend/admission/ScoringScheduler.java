@@ -21,6 +21,7 @@ public final class ScoringScheduler {
     private final long maxQueuedBytes;
     private final LongSupplier nanoClock;
     private boolean isActive;
+    private long activeSinceNanos;
     private long sliceStartNanos;
     private long readStartNanos;
 
@@ -44,13 +45,16 @@ public final class ScoringScheduler {
         long nowNanos = nanoClock.getAsLong();
         if (!isActive) {
             isActive = true;
+            activeSinceNanos = nowNanos;
             sliceStartNanos = nowNanos;
             readStartNanos = nowNanos;
             previousReadStartNanos = nowNanos;
             loop.execute(this::endSlice);
         }
         boolean runsAtOnce = queue.isEmpty() && nowNanos - sliceStartNanos < SLICE_NANOS;
-        queue.addCall(call, previousReadStartNanos - headerNanos < 0 ? previousReadStartNanos : headerNanos);
+        // The part of an upload during which the thread was idle is no wait for it.
+        long busyUploadNanos = Math.min(nowNanos - headerNanos, nowNanos - activeSinceNanos);
+        queue.addCall(call, nowNanos - Math.max(busyUploadNanos, nowNanos - previousReadStartNanos));
         if (runsAtOnce || queue.getQueuedBytes() > maxQueuedBytes) {
             queue.processNextCall(nowNanos);
         }

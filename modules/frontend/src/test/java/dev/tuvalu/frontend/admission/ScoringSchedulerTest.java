@@ -49,6 +49,28 @@ class ScoringSchedulerTest {
     }
 
     @Test
+    void countsNoWaitForAnUploadWhileTheThreadIsIdle() {
+        long headerNanos = nowNanos;
+        nowNanos += MILLISECONDS.toNanos(40);
+
+        scheduler.submitCall(new RecordedCall(1, () -> {}, () -> {}), headerNanos);
+
+        assertThat(waits).containsExactly(0L);
+    }
+
+    @Test
+    void countsTheTimeSinceTheHeadersAsWaitWhileTheThreadIsBusy() {
+        submitCalls(9);
+        long headerNanos = nowNanos;
+        runTasks(4);
+
+        scheduler.submitCall(new RecordedCall(1, () -> {}, () -> {}), headerNanos);
+        runTasks(1);
+
+        assertThat(waits).hasSize(10).last().isEqualTo(nowNanos - headerNanos);
+    }
+
+    @Test
     void boundsTheQueuedBytes() {
         submitCalls(100);
 
