@@ -22,6 +22,7 @@ A replica is *overloaded* while its scoring calls wait for over 2 ms on average.
 |---|---|---|
 | Relay first | A step is relayed on arrival and queued. The loop reads its sockets after each millisecond of applying. | A relay's backlog reaches no follower, until it fills half of the window. |
 | `ApplyScheduler` | In an overload, applying gets a quarter of each shard thread's time. From a wait of 1.5 s that share rises, and at 3 s it has no limit. | Lag stays within a tenth of `serving.max_lag`, and within the 5 s of freshness, if the CPU suffices at all. |
+| Version demand | For 2 s after a read has needed a later version of a copy, its steps do not yield. | A review found two faults of the first design in simulation. With overloaded holders, 723 of a scorer pair's 1,000 requests got `UNAVAILABLE`. And once a peer's response had raised an overloaded replica's version floor, every later request went to a peer and raised it again. |
 | `FanOutThrottle` | A replica whose steps have waited for 1 s counts as far behind. | When many are, the backlog moves to the event log before they take CPU back from scoring. |
 | `StepPacer` | While over a third of the replicas are overloaded, owners step every 40, 80 and then 160 ms, each shard in its own phase. | Lag alone saves no work. Fewer messages save packets, and a hot row is applied once per step. |
 | Donors | An overloaded replica refuses for 2 s, and then regains its rate over 8 s. A trainer with a backlog sends at a quarter. | Steps catch up before snapshots resume. |

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardCopy {
     private static final int CHUNK_BYTES = 512 << 10;
     private static final int MAX_WINDOW_STEPS = 4096;
+    private static final Duration VERSION_DEMAND_DURATION = Duration.ofSeconds(2);
 
     /** A step and the estimated time of its commit on this node's clock, which only metrics use. */
     public record TimedStep(Step step, long commitNanos) {}
@@ -82,6 +83,7 @@ public final class ShardCopy {
     private Step lastStep = Step.getDefaultInstance();
     private volatile @Nullable ShardReadView readView;
     private volatile @Nullable DormantTier dormantTier;
+    private volatile long versionDemandEndNanos;
 
     ShardCopy(
             int shard,
@@ -96,6 +98,7 @@ public final class ShardCopy {
         this.window = new EntryWindow<>(
                 windowBytes, MAX_WINDOW_STEPS, timed -> timed.step().getSerializedSize());
         this.memoryGuard = new MemoryGuard(this, budget);
+        this.versionDemandEndNanos = loop.getNanos();
     }
 
     public int getShard() {
@@ -193,6 +196,16 @@ public final class ShardCopy {
     /** Returns whether the steps that are received but not applied take over half of the window. */
     public boolean hasTooManyPendingSteps() {
         return pendingBytes > windowBytes / 2 || pendingSteps.size() > MAX_WINDOW_STEPS / 2;
+    }
+
+    /** Records that a read cannot use this copy, because its minimum version is higher. Thread-safe. */
+    public void recordVersionDemand() {
+        versionDemandEndNanos = loop.getNanos() + VERSION_DEMAND_DURATION.toNanos();
+    }
+
+    /** Returns whether a read has recently needed a later version, so that deferring steps would fail or delay reads. */
+    public boolean hasVersionDemand() {
+        return versionDemandEndNanos - loop.getNanos() > 0;
     }
 
     /** Adds the next committed step. It is sent to the followers before it is applied. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 /** Steps and snapshots yield to the scoring requests of an overloaded replica. */
 class ScoringPriorityTest {
     private static final String SENT_BYTES = "tuvalu.catch.up.sent";
+    private static final String PEER_READS = "tuvalu.serving.peer.reads";
 
     @Test
     void overloadedRelayDefersStepsWithoutDelayingItsFollowersAndCatchesUp() {
@@ -68,6 +69,42 @@ class ScoringPriorityTest {
         assertThat(sumCounts(replicas, "tuvalu.follower.yield")).isPositive();
         assertThat(failures).isEmpty();
         assertThat(sumCounts(replicas, "tuvalu.catch.up.reloads")).isZero();
+        scenario.verifyConvergence();
+    }
+
+    @Test
+    void overloadedHoldersDeferNoStepThatAScorerNeeds() {
+        var scenario = Scenario.startBusy(ClusterSpec.DEFAULT
+                .withReplicas(6)
+                .withOverrides("serving.copies=2", "serving.scorers=\"replica-[01]\"", "serving.active_rows=64"));
+        List<SimulatedNode> replicas = scenario.cluster.listNodes(Role.REPLICA);
+        scenario.simulator.runFor(ofSeconds(3));
+        List<Throwable> failures = scenario.collectScoringFailures(() -> replicas.subList(0, 2));
+
+        var overload = new ScoringOverload(scenario.simulator, replicas.subList(2, 6), ofMillis(5));
+        scenario.simulator.runFor(ofSeconds(10));
+        overload.stop();
+
+        assertThat(failures).isEmpty();
+        scenario.verifyConvergence();
+    }
+
+    /** Each read from a peer raises the version floor again. */
+    @Test
+    void overloadedReplicaReturnsFromItsPeersToItsOwnCopies() {
+        var scenario = Scenario.startBusy(ClusterSpec.DEFAULT);
+        SimulatedNode replica = scenario.cluster.getNode("replica-0");
+        var overload = new ScoringOverload(scenario.simulator, List.of(replica), ofMillis(2));
+        var _ = scenario.collectScoringFailures(() -> List.of(replica));
+        replica.getProcess().restart();
+        scenario.simulator.runFor(ofSeconds(6));
+        long peerReadCount = replica.getCount(PEER_READS);
+
+        scenario.simulator.runFor(ofSeconds(2));
+
+        assertThat(peerReadCount).isPositive();
+        assertThat(replica.getCount(PEER_READS)).isEqualTo(peerReadCount);
+        overload.stop();
         scenario.verifyConvergence();
     }
 

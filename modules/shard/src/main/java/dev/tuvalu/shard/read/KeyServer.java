@@ -62,9 +62,11 @@ final class KeyServer {
 
     private CompletableFuture<Boolean> awaitVersion(int shard, long version) {
         ShardCopy copy = store.findCopy(shard);
-        return copy == null
-                ? completedFuture(false)
-                : copy.awaitReadView(readView -> readView.version() >= version, LocalRowReader.MAX_VERSION_WAIT);
+        if (copy == null) {
+            return completedFuture(false);
+        }
+        copy.recordVersionDemand();
+        return copy.awaitReadView(readView -> readView.version() >= version, LocalRowReader.MAX_VERSION_WAIT);
     }
 
     private final class Call {

@@ -276,6 +276,9 @@ public final class LocalRowReader {
             if ((reflectsToken && hasMinVersion) || !isEligible) {
                 continue;
             }
+            if (!hasMinVersion) {
+                copy.recordVersionDemand();
+            }
             Duration tokenWait = read.getRemainingWait(read.getOptions().maxWait(), nowNanos);
             if (!reflectsToken && tokenWait.isPositive()) {
                 return copy.awaitReadView(next -> next.reflectsToken(token, context.getNanos()), tokenWait);

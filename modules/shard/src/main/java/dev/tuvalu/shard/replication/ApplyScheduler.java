@@ -14,19 +14,21 @@ import java.util.function.Supplier;
 /**
  * Applies the steps that the copies on one loop of a replica have received and relayed, in their order of arrival. The loop
  * serves its sockets between two batches, so a backlog delays no follower. While scoring is overloaded, applying takes a
- * quarter of the loop's time. That limit is lifted as the oldest step's wait approaches {@link Timing#getMaxApplyWait}. Confined to the loop.
+ * quarter of the loop's time. That limit is lifted as the oldest step's wait approaches {@link Timing#getMaxApplyWait},
+ * and while reads need a queued step. Confined to the loop.
  */
 public final class ApplyScheduler {
     private static final double MIN_UTILIZATION = 0.25;
     private static final long BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private record Task(long arrivalNanos, Runnable applyStep) {}
+    private record Task(long arrivalNanos, boolean isUrgent, Runnable applyStep) {}
 
     private final EventLoop loop;
     private final OverloadDetector overload;
     private final Supplier<Duration> maxWait;
     private final Counter pauseSeconds;
     private final Deque<Task> tasks = new ArrayDeque<>();
+    private int urgentTaskCount;
     private long nextBatchNanos;
     private boolean isScheduled;
 
@@ -50,8 +52,10 @@ public final class ApplyScheduler {
         return tasks.isEmpty() ? 0 : loop.getNanos() - tasks.element().arrivalNanos();
     }
 
-    void addTask(Runnable applyStep) {
-        tasks.add(new Task(loop.getNanos(), applyStep));
+    /** Queues a step. If it {@code isUrgent}, neither it nor an earlier step yields to scoring. */
+    void addTask(boolean isUrgent, Runnable applyStep) {
+        tasks.add(new Task(loop.getNanos(), isUrgent, applyStep));
+        urgentTaskCount += isUrgent ? 1 : 0;
         scheduleBatch();
     }
 
@@ -64,14 +68,16 @@ public final class ApplyScheduler {
     }
 
     private void runBatch() {
-        double utilization = overload.isOverloaded() ? computeUtilization() : 1;
+        double utilization = overload.isOverloaded() && urgentTaskCount == 0 ? computeUtilization() : 1;
         // A thread that was preempted has already yielded, but its CPU clock costs a system call.
         LongSupplier clockNanos = utilization < 1 ? loop::getCpuNanos : loop::getNanos;
         long startNanos = loop.getNanos();
         long startClockNanos = clockNanos.getAsLong();
         long busyNanos = 0;
         while (!tasks.isEmpty() && busyNanos < BATCH_NANOS) {
-            tasks.remove().applyStep().run();
+            Task task = tasks.remove();
+            urgentTaskCount -= task.isUrgent() ? 1 : 0;
+            task.applyStep().run();
             busyNanos = clockNanos.getAsLong() - startClockNanos;
         }
         nextBatchNanos = startNanos + (long) (busyNanos / utilization);

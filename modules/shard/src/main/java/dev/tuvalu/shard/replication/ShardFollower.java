@@ -282,7 +282,7 @@ public final class ShardFollower {
     }
 
     private void scheduleApply(ApplyScheduler applyScheduler, long version, Runnable onApplied) {
-        applyScheduler.addTask(() -> {
+        applyScheduler.addTask(copy.hasVersionDemand(), () -> {
             // The copy may have been discarded since, which also drops its received steps.
             while (!isStopped && !isWaiting && copy.getVersion() < Math.min(version, copy.getReceivedVersion())) {
                 copy.applyNextStep();
