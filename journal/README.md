@@ -129,6 +129,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Release 0.1.0 on a cluster](cluster-runs-0.1.0.md)
 - [The peak run of release 0.2.0](peak-0.2.0.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [The bounds at the limits, at full size](limits-at-full-size.md)
 - [Where the time went in the unreleased work](where-the-time-went-unreleased.md)
 - [What the fixes of 0.3.0 cost on one machine](cost-of-the-fixes.md)
 

@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+[A later entry](limits-at-full-size.md) has these tables after the changes that they led to.
+
 A model ran `5f1c16d4` at the peak: 2M events/s, 300,000 requests/s and 200M rows, for 180 s. The 360 server cores were in three zones, each with 20 replicas, 5 trainers and 2 ingest nodes of four cores,
 and 5 storage nodes and a coordinator of two. There were 15 shards, 15 partitions and 36 generators. Each figure is from one run, and every audit passed.
 
