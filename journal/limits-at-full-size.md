@@ -65,10 +65,10 @@ The figures above 50 in parentheses come from the generators. Without a single o
 | Other figures | Before | First | Second | Required; target |
 |---|--:|--:|--:|---|
 | 4M events/s: freshness p99, s | Over 30 | 3.5 | 12.5 | None; 5 |
-| The same: cores of a replica's scoring threads | 1.33 | 0.70 | | |
+| The same: cores of a replica's scoring threads | 1.33 | 0.70 | 0.72 | |
 | 600,000 requests/s: freshness p50 / p99, ms | | 387 / 791 | 362 / 643 | |
 | Zone: longest acknowledgement, s | 2.7 | 2.8 | 2.1 | 3; 1.5 |
-| Zone: freshness p99 from 10 s after the cut, s | 7.1 | 2.2 | 1.5 | 5; 2 |
+| Zone: freshness p99 from 10 s after the cut, s | At least 6.0 | 2.2 | 1.5 | 5; 2 |
 | Five slow trainers: freshness p50 / p99, ms | Not run | 195 / 807 | 186 / 971 | 5,000; 100 / 400 |
 
 - **Twice the events** had doubled the cost of a request, although their number was the same. That is gone, probably through the search in the undo log: replicas hardly yielded in the first run. In the second run the trainers fell behind, and the first replica waited 7 s.
