@@ -31,3 +31,15 @@ Two memory bounds had become looser and were tightened. It also found six races 
 
 `ExamplesIT` asked each role's gRPC health service once, directly after `up`. At a load of 240, a trainer stalled for over 3 s during the start, and took its shards back in the second of that check,
 which got `NOT_SERVING`. The output does not name the node, so that cause is inferred from the logs. The test now waits for `SERVING`.
+
+## The history checker's clusters starved each other
+
+Four clusters at once raised the load of 32 cores to 170, mostly while their JVMs started. Two runs beside other work then failed, without any wrong result:
+
+| Other work | Failure |
+|---|---|
+| A sweep of simulation seeds on four cores | Visibility of 3.5 s after a disk's failure, and no trainer answered a scrape within 1 s, so no promotion was counted. |
+| Four more clusters | Visibility of 3.6 s after a trainer's pause |
+
+Four runs of the two disk schedules then passed, with at most 1.6 s. Earlier runs of the trainer's pause had taken 1.4, 2.4 and 2.6 s against the limit of 3, which is too little margin for a check of every change.
+The script now runs two clusters at a time. Its schedules, limits and workloads are the same, but its safety checks see less starvation.
