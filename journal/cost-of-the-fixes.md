@@ -20,3 +20,19 @@ A cell has the median and the range.
 
 No difference exceeds the spread. The trainers may need 6% more CPU, which would agree with the [longer skip histories](swipe-order.md).
 In the second pair of runs, the log's stage took 12 and 24 ms instead of 4 on both commits, for a reason that was not measured. The ranges could therefore hide a moderate change of the tails.
+
+## After the work on overload
+
+The same method, on another machine. The cells have the runs in their order.
+
+| | `5f1c16d4` | `bee8ff31` |
+|---|--:|--:|
+| Freshness p50, ms | 18, 13, 14 | 19, 14, 27 |
+| Freshness p99, ms | 47, 33, 86 | 53, 79, 193 |
+| Acknowledgement p99, ms | 15, 13, 57 | 15, 21, 152 |
+| Scoring p99, ms | 7.6, 6.6, 6.5 | 7.4, 16.9, 7.0 |
+| Trainers' cores | 5.7, 5.1, 5.1 | 6.0, 6.0, 5.3 |
+| Replicas' cores | 5.1, 4.5, 4.5 | 4.9, 4.9, 4.3 |
+| Mean append to the event log, ms | 4.0, 3.4, 8.3 | 3.8, 3.8, 17.9 |
+
+The new build's freshness was worse in all three pairs, and its trainers used 4% to 18% more CPU. Its second run had a generator that was 6 ms late at p99, and its third had slow appends, so three runs do not separate the tails from the noise.

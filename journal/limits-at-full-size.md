@@ -22,7 +22,7 @@ A model ran three commits, each on a new set of 135 shared VMs, with the layout 
 | Second | `80be86ca` | Also cheaper updates, [paced demotions](first-demotion.md), and likes that cancel skips |
 
 The changes were not run singly at this size. A review later stopped steps from yielding while reads need them, which has no run here either.
-*Steal* is CPU time that a host withholds, and a *quiet* generator had under 0.1 cores of it. Windows of 10 s begin at multiples of 10. All audits passed, except that of the first zone run, [through a bug of the audit](bugs/verify-on-idle-shards.md).
+*Steal* is CPU time that a host withholds, and a *quiet* generator had under 0.1 cores of it. A zone run's audit omits that zone's nodes. All audits passed, except that of the first zone run, [through a bug of the audit](bugs/verify-on-idle-shards.md).
 
 ## The peak and its limit
 
@@ -51,16 +51,17 @@ The tail among replicas is a different one in each sample, most often presumably
 
 ## Beyond the peak
 
-Each cell has the worst 10 s, for the quiet generators and, in parentheses, for all. No call failed in any run.
+Each cell has the worst 10 s, for the quiet generators and, in parentheses, for all. No batch or request of the load failed. At 4M events/s, most probes of the next swipe got `STALE` before and in the second run.
 
 | Scoring p99, ms | Before | First | Second | Required |
 |---|--:|--:|--:|--:|
-| The peak | 21 (49) | 20 (62) | 20 (23) | 50 |
-| 4M events/s | 101 (105) | 25 (54) | 28 (36) | 50 |
+| The peak | 21 (64) | 20 (71) | 20 (23) | 50 |
+| 4M events/s | 102 (109) | 25 (65) | 28 (36) | 50 |
 | 600,000 requests/s, all served | Not run | 25 (42) | 28 (34) | 50 |
-| A zone's loss and return | 205 (205) | 31 (42) | 35 (74) | 50 |
+| A zone's loss and return | 212 (212) | 34 (45) | 35 (108) | 50 |
 
-The figures above 50 in parentheses come from the generators. Without a single one of them, the first run's 62 and 54 are 25 and 29. The 74 precedes the zone's loss, with generators that were 31 ms late; the window of the loss had 55.
+In the later runs, the figures above 50 come mostly from the generators. Without a single one of them, the first run's peak and 4M events/s stay below 30 in the windows that begin at multiples of 10 s.
+The window of 108 begins 7 s before the zone's loss, when generators were already 20 to 40 ms late, and includes the cut. I first published only those aligned windows, with 74 as the worst; a model's review noticed it.
 
 | Other figures | Before | First | Second | Required; target |
 |---|--:|--:|--:|---|

@@ -32,7 +32,7 @@ Two memory bounds had become looser and were tightened. It also found six races 
 `ExamplesIT` asked each role's gRPC health service once, directly after `up`. At a load of 240, a trainer stalled for over 3 s during the start, and took its shards back in the second of that check,
 which got `NOT_SERVING`. The output does not name the node, so that cause is inferred from the logs. The test now waits for `SERVING`.
 
-## The history checker's clusters starved each other
+## The history checker beside other work
 
 Four clusters at once raised the load of 32 cores to 170, mostly while their JVMs started. Two runs beside other work then failed, without any wrong result:
 
@@ -41,5 +41,8 @@ Four clusters at once raised the load of 32 cores to 170, mostly while their JVM
 | A sweep of simulation seeds on four cores | Visibility of 3.5 s after a disk's failure, and no trainer answered a scrape within 1 s, so no promotion was counted. |
 | Four more clusters | Visibility of 3.6 s after a trainer's pause |
 
-Four runs of the two disk schedules then passed, with at most 1.6 s. Earlier runs of the trainer's pause had taken 1.4, 2.4 and 2.6 s against the limit of 3, which is too little margin for a check of every change.
-The script now runs two clusters at a time. Its schedules, limits and workloads are the same, but its safety checks see less starvation.
+Four runs of the two disk schedules then passed, with at most 1.6 s. I changed the script to two clusters at a time, and restored four after a model's review found that weaker.
+On an idle machine, with four clusters at once, the trainer's pause took 0.57 to 1.84 s on `3d71592c` and 0.80 to 1.38 s on `9a6c2cbf`, in twelve alternating runs each. Both medians were 1.1 s, against the limit of 3.
+Beside the other schedules it has taken up to 2.6 s, so the margin is small.
+
+Two replaced tests are weaker. `ExamplesIT` accepts a node that is unready for up to a minute after `up`. `SkipHistoryTest`'s shuffle no longer has approvals that cancel skips across long gaps, and masks one bit of the kind and the first gap.
