@@ -64,3 +64,12 @@ At 4,000 requests/s, pauses of 50 to 500 ms caused no refusal. After one of 1 s,
 - **Two replicas with events have no valid figure.** They had 74 and 97 ms, while the generator itself was 42 and 70 ms late at p99.
 - Hedges continue in an overload, within their budget of a tenth, because they are what avoids a paused replica.
 - The queue covers the wait for a thread, and not the wait for another replica's rows.
+
+## On an idle machine
+
+`scripts/benchmarks/scoring-overload.sh 0 single:20000` ran alternately on both commits. The old one's first run hit the timeout, which included compiling the generators.
+
+| One core, offered 20,000 requests/s | `5f1c16d4` | `25f936f4` |
+|---|--:|--:|
+| p99 of the admitted, ms | 373, 309 | 21, 22, 22 |
+| Served per second | 7,291, 8,629 | 8,709, 8,445, 8,301 |
