@@ -1,5 +1,6 @@
 package dev.tuvalu.cli;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
@@ -10,10 +11,13 @@ import dev.tuvalu.kafka.ConsumerSettings;
 import dev.tuvalu.kafka.RecordCounts;
 import dev.tuvalu.kafka.TopicConsumer;
 import dev.tuvalu.kafka.TopicPosition;
+import dev.tuvalu.kafka.UncertainDeadLetters;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +86,13 @@ final class ConsumeCommand extends Subcommand {
     private boolean allowUnrecordedDeletions;
 
     @Option(
+            names = "--uncertain-dead-letters",
+            split = ",",
+            paramLabel = "CAUSE=train|skip",
+            description = "Decides about dead letters that may be trained already. The error names the cause.")
+    private Map<UncertainDeadLetters.Cause, UncertainDeadLetters.Decision> uncertainDeadLetters = new HashMap<>();
+
+    @Option(
             names = "--metrics-address",
             paramLabel = "HOST:PORT",
             description = "Serves /metrics. Default: a free port of 127.0.0.1.")
@@ -144,7 +155,8 @@ final class ConsumeCommand extends Subcommand {
                 skipPosition == null ? null : TopicPosition.parsePosition(skipPosition),
                 stopPosition == null ? null : TopicPosition.parsePosition(stopPosition),
                 skipInvalid,
-                allowUnrecordedDeletions);
+                allowUnrecordedDeletions,
+                new UncertainDeadLetters(ImmutableMap.copyOf(uncertainDeadLetters)));
     }
 
     private String getDeadLetterTopic() {

@@ -33,7 +33,8 @@ record BatchRecords(
             List<ConsumerRecord<byte[], byte[]>> records,
             long endOffset,
             ClusterIncarnation incarnation,
-            DeadLetterFilter filter) {
+            DeadLetterFilter filter,
+            UncertainDeadLetters uncertain) {
         ConsumerState storedState = ConsumerStates.parseState(stored.getState());
         Set<RejectedRecord> rejections = Set.copyOf(stored.getRejectedRecordsList());
         var candidates = new ArrayList<ConsumerRecord<byte[], byte[]>>(records.size());
@@ -52,7 +53,7 @@ record BatchRecords(
                 if (index == null) {
                     index = new DeadLetterIndex(storedState);
                 }
-                if (!index.addId(id.get())) {
+                if (!new CopyDetector(index, uncertain).addRecord(record, id.get())) {
                     copyCount++;
                     continue;
                 }

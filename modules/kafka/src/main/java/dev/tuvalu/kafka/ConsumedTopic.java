@@ -137,7 +137,7 @@ record ConsumedTopic(
                 ? truncation.divergentOffsets().get(partition)
                 : null;
         return new KafkaException(
-                "Kafka has truncated %s below the consumed offset %d; to train the records that replace the lost ones, use \"tuvalu sources --set\" to move %s to %s"
+                "Kafka has truncated %s below the consumed offset %d; to train the records that replace the lost ones, first consume the dead letters that should be trained, and then use \"tuvalu sources --set\" to move %s to %s"
                         .formatted(
                                 partition,
                                 offset,

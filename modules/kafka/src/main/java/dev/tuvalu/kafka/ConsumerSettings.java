@@ -31,7 +31,8 @@ public record ConsumerSettings(
         @Nullable TopicPosition skipPosition,
         @Nullable TopicPosition stopPosition,
         boolean skipsInvalidRecords,
-        boolean allowsUnrecordedDeletions) {
+        boolean allowsUnrecordedDeletions,
+        UncertainDeadLetters uncertainDeadLetters) {
     /** The length limit of a topic's name, which keeps a source's name within the limit of the API. */
     private static final int MAX_GROUP_LENGTH = 249;
 

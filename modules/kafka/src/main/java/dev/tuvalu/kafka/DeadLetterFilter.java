@@ -4,18 +4,18 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
-import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.SourceNames;
 import dev.tuvalu.api.v1.Source;
+import dev.tuvalu.kafka.UncertainDeadLetters.Cause;
 import dev.tuvalu.kafka.proto.ConsumerState;
 import dev.tuvalu.kafka.proto.ConsumerState.Span;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.KafkaException;
 
 /**
  * Recognizes the dead letters of other clusters in a shared topic. This cluster has trained their originals, will read them, or has
@@ -23,12 +23,14 @@ import org.apache.kafka.common.KafkaException;
  */
 final class DeadLetterFilter {
     private final String clusterId;
+    private final UncertainDeadLetters uncertain;
     private final Supplier<ClusterOffsets> getOffsets;
     private final Supplier<Set<String>> getSourceNames;
     private final Map<String, ConsumerState> statesBySource = new HashMap<>();
     private final Map<String, Boolean> isOwnByGroup = new HashMap<>();
 
-    DeadLetterFilter(String clusterId, Supplier<ClusterOffsets> fetchOffsets) {
+    DeadLetterFilter(String clusterId, Supplier<ClusterOffsets> fetchOffsets, UncertainDeadLetters uncertain) {
+        this.uncertain = uncertain;
         this.clusterId = clusterId;
         getOffsets = Suppliers.memoize(fetchOffsets::get);
         getSourceNames = Suppliers.memoize(() -> getOffsets.get().sources().values().stream()
@@ -50,21 +52,19 @@ final class DeadLetterFilter {
         }
         Source source = getOffsets.get().getSource(sourceName);
         ConsumerState state = getState(sourceName);
-        if (source.getName().isEmpty() || offset < source.getOffset()) {
+        if (source.getName().isEmpty()) {
+            return getOffsets.get().isExhaustive() || !isOwnWithoutSpan(record);
+        }
+        if (offset < source.getOffset()) {
             return !isOwn(record, state.getSpansList(), offset);
         }
-        if (state.getRewoundSpansCount() > 0 && isOwn(record, state.getRewoundSpansList(), offset)) {
-            throw new KafkaException(
-                    "Offset %d of %s-%d is the dead letter of offset %d of the source %s, which was set back to %d. It must be trained only if that record is not read again; first consume or skip that source past it"
-                            .formatted(
-                                    record.offset(),
-                                    record.topic(),
-                                    record.partition(),
-                                    offset,
-                                    ErrorMessages.quoteValue(sourceName),
-                                    source.getOffset()));
-        }
-        return true;
+        // Cluster version 1 stores no rewound spans.
+        boolean mayBeOwn = state.getRewoundSpansCount() > 0
+                ? ConsumerStates.findSpan(state.getRewoundSpansList(), offset)
+                        .map(span -> hasSpan(record, span))
+                        .orElseGet(() -> namesThisCluster(record))
+                : namesThisCluster(record) && DeadLetterId.readLastRunId(record) == 0;
+        return !mayBeOwn || !uncertain.shouldTrain(record, Cause.REWOUND);
     }
 
     long findRunStartOffset(String sourceName, long offset) {
@@ -79,11 +79,33 @@ final class DeadLetterFilter {
     }
 
     private boolean isOwn(ConsumerRecord<byte[], byte[]> record, List<Span> spans, long offset) {
-        return ConsumerStates.findSpan(spans, offset)
-                .map(span -> ConsumerStates.formatId(span.getId())
-                        .equals(DeadLetterId.readLastHeader(record, DeadLetterId.SPAN_HEADER)))
-                .orElseGet(() -> clusterId.equals(DeadLetterId.readLastHeader(record, DeadLetterId.CLUSTER_HEADER))
-                        && isOwnGroup(DeadLetterId.readLastHeader(record, DeadLetterId.GROUP_HEADER)));
+        long runId = DeadLetterId.readLastRunId(record);
+        Optional<Span> span = ConsumerStates.findSpan(spans, offset);
+        if (span.isEmpty()) {
+            // No rewind has interrupted a run that the oldest span continues. One that a move has attached has no
+            // incarnation.
+            boolean continuesRun = runId != 0
+                    && !spans.isEmpty()
+                    && spans.getFirst().getRunId() == runId
+                    && spans.getFirst().getIncarnationHash() != 0;
+            return continuesRun || isOwnWithoutSpan(record);
+        }
+        // At cluster version 1, a span also covers the offsets that were skipped after a backfill.
+        boolean mayBeSkipped = runId == 0 && span.get().getRunId() == 0 && namesThisCluster(record);
+        return hasSpan(record, span.get()) || (mayBeSkipped && uncertain.shouldTrain(record, Cause.REWOUND));
+    }
+
+    private boolean isOwnWithoutSpan(ConsumerRecord<byte[], byte[]> record) {
+        return namesThisCluster(record) && uncertain.shouldTrain(record, Cause.UNLISTED);
+    }
+
+    private boolean namesThisCluster(ConsumerRecord<byte[], byte[]> record) {
+        return clusterId.equals(DeadLetterId.readLastHeader(record, DeadLetterId.CLUSTER_HEADER));
+    }
+
+    private static boolean hasSpan(ConsumerRecord<byte[], byte[]> record, Span span) {
+        return ConsumerStates.formatId(span.getId())
+                .equals(DeadLetterId.readLastHeader(record, DeadLetterId.SPAN_HEADER));
     }
 
     /** A placeholder may be a source of any group. */

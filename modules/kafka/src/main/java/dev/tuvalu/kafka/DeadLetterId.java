@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,6 +39,11 @@ record DeadLetterId(Origin origin, long offset, long version) {
     static final String TIMESTAMP_HEADER = "tuvalu.timestamp";
 
     private static final String DEFAULT_TOPIC_SUFFIX = ".invalid";
+
+    /** Clusters store both prefixes. */
+    private static final String VALUE_GROUP_PREFIX = "#value/";
+
+    private static final String SPAN_GROUP_PREFIX = "#span/";
 
     /**
      * One sequence of dead letters. Each group passes a partition at its own time.
@@ -115,6 +121,40 @@ record DeadLetterId(Origin origin, long offset, long version) {
                 ? new Origin(topic, partition, "", depth, 0, computeRunsHash(record, depth, lookup))
                 : new Origin(topic, partition, group, depth, runId, computeRunsHash(record, index, lookup));
         return Optional.of(new DeadLetterId(origin, offset, timestamp));
+    }
+
+    /** Identifies the value of an ordered dead letter without a checksum, whose corrections have this identity too. */
+    Optional<DeadLetterId> findValueId(ConsumerRecord<byte[], byte[]> record) {
+        return listHeadersFromLast(record, CHECKSUM_HEADER).size() >= origin.depth()
+                ? Optional.empty()
+                : Optional.of(new DeadLetterId(
+                        new Origin(origin.topic(), origin.partition(), VALUE_GROUP_PREFIX + origin.group(), 0, 0, 0),
+                        offset,
+                        RejectedRecords.computeChecksum(0, record.value())));
+    }
+
+    /** Identifies an ordered dead letter within the span of each writer that has no run. Only within that are its first copies in order. */
+    List<DeadLetterId> listSpanIds(ConsumerRecord<byte[], byte[]> record) {
+        List<String> runs = listHeadersFromLast(record, RUN_HEADER);
+        var ids = new ArrayList<DeadLetterId>();
+        for (int index = 0; index < origin.depth(); index++) {
+            if (parseRunId(Iterables.get(runs, index, "")) == 0) {
+                String span = Iterables.get(listHeadersFromLast(record, SPAN_HEADER), index, "");
+                ids.add(new DeadLetterId(
+                        new Origin(origin.topic(), origin.partition(), SPAN_GROUP_PREFIX + span, index + 1, 0, 0),
+                        Objects.requireNonNullElse(
+                                Longs.tryParse(listHeadersFromLast(record, OFFSET_HEADER)
+                                        .get(index)),
+                                0L),
+                        0));
+            }
+        }
+        return ids;
+    }
+
+    /** Returns the run of the latest writer, or 0. */
+    static long readLastRunId(ConsumerRecord<byte[], byte[]> record) {
+        return parseRunId(readLastHeader(record, RUN_HEADER));
     }
 
     /** Returns nothing unless {@code record} has the timestamp header of a dead letter. */

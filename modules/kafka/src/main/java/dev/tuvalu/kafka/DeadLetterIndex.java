@@ -45,7 +45,11 @@ final class DeadLetterIndex {
                     && position.offset() >= lowestOffset
                     && position.offset() <= floor.offset()
                     && position.version() <= floor.version();
-            return isBelowFloor || latest.contains(new Position(position.offset(), 0)) || latest.contains(position);
+            return isBelowFloor || listsPosition(position);
+        }
+
+        boolean listsPosition(Position position) {
+            return latest.contains(new Position(position.offset(), 0)) || latest.contains(position);
         }
 
         void addPosition(Position position) {
@@ -110,6 +114,19 @@ final class DeadLetterIndex {
         window.addPosition(position);
         putWindow(id.origin(), window);
         return true;
+    }
+
+    /** Returns whether {@code id} is among the latest ones, and not only below a floor. */
+    boolean listsId(DeadLetterId id) {
+        return originsByBase.get(id.origin().clearLaterRuns()).stream()
+                .map(windows::get)
+                .anyMatch(window -> window.listsPosition(new Position(id.offset(), id.version())));
+    }
+
+    /** Returns whether one of the latest IDs has the origin and the offset of {@code id}. */
+    boolean listsOffset(DeadLetterId id) {
+        Window window = windows.get(id.origin());
+        return window != null && window.latest.stream().anyMatch(position -> position.offset() == id.offset());
     }
 
     /** Omits the least recently read origins beyond the size limit of a source's state. */

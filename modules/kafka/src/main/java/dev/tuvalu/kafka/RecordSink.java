@@ -92,7 +92,8 @@ final class RecordSink {
                     records,
                     decoded.request().getSource().getEndOffset(),
                     incarnation,
-                    new DeadLetterFilter(incarnation.clusterId(), fetchOffsets));
+                    new DeadLetterFilter(incarnation.clusterId(), fetchOffsets, settings.uncertainDeadLetters()),
+                    settings.uncertainDeadLetters());
             return saveWithRetries(
                     stored,
                     batch,

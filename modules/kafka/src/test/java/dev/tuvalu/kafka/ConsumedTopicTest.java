@@ -69,8 +69,17 @@ class ConsumedTopicTest {
     }
 
     private ConsumedTopic createTopic(String clusterId) {
-        var settings =
-                new ConsumerSettings("", "events", "feed", "invalid", ImmutableMap.of(), null, null, false, false);
+        var settings = new ConsumerSettings(
+                "",
+                "events",
+                "feed",
+                "invalid",
+                ImmutableMap.of(),
+                null,
+                null,
+                false,
+                false,
+                UncertainDeadLetters.UNDECIDED);
         return new ConsumedTopic(settings, TOPIC_ID, clusterId, new MockConsumer<>("none"), admin);
     }
 

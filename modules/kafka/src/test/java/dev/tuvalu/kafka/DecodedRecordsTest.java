@@ -142,7 +142,16 @@ class DecodedRecordsTest {
 
     private static ConsumerSettings createSettings(boolean allowsUnrecordedDeletions) {
         return new ConsumerSettings(
-                "", "events", "feed", "invalid", ImmutableMap.of(), null, null, false, allowsUnrecordedDeletions);
+                "",
+                "events",
+                "feed",
+                "invalid",
+                ImmutableMap.of(),
+                null,
+                null,
+                false,
+                allowsUnrecordedDeletions,
+                UncertainDeadLetters.UNDECIDED);
     }
 
     private static Schema createSchema(int maxHistoryIdCount) {

@@ -501,7 +501,16 @@ class PartitionPipelineTest {
 
     private PartitionPipeline createPipeline(long stopOffset, boolean skipsInvalidRecords, Executor executor) {
         var settings = new ConsumerSettings(
-                "", topic, "feed", topic + ".invalid", ImmutableMap.of(), null, null, skipsInvalidRecords, false);
+                "",
+                topic,
+                "feed",
+                topic + ".invalid",
+                ImmutableMap.of(),
+                null,
+                null,
+                skipsInvalidRecords,
+                false,
+                UncertainDeadLetters.UNDECIDED);
         var sink = new RecordSink(
                 (request, _) -> sendEvents(request),
                 this::fetchOffsets,

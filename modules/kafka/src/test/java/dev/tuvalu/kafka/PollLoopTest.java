@@ -40,8 +40,17 @@ class PollLoopTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
     private static final String EVENT =
             "{\"user\": 1, \"clip\": 2, \"author\": 3, \"category\": 4, \"action\": \"like\"}";
-    private static final ConsumerSettings SETTINGS =
-            new ConsumerSettings("", "events", "feed", "invalid", ImmutableMap.of(), null, null, false, false);
+    private static final ConsumerSettings SETTINGS = new ConsumerSettings(
+            "",
+            "events",
+            "feed",
+            "invalid",
+            ImmutableMap.of(),
+            null,
+            null,
+            false,
+            false,
+            UncertainDeadLetters.UNDECIDED);
 
     private final FakeClientRuntime cluster = new FakeClientRuntime();
     private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("none");

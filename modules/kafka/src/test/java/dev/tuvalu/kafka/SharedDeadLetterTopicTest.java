@@ -15,6 +15,8 @@ import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.kafka.UncertainDeadLetters.Cause;
+import dev.tuvalu.kafka.UncertainDeadLetters.Decision;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several clusters consume the topic "events", with the default dead-letter topic. Each record's user is its offset. */
 class SharedDeadLetterTopicTest {
@@ -113,13 +114,14 @@ class SharedDeadLetterTopicTest {
         assertEachRecordIsTrainedOnce(first);
     }
 
-    @Test
-    void trainsTheDeadLettersOfARemovedSourceWithItsGroup() {
+    @ParameterizedTest
+    @ValueSource(strings = {"feed", "retry"})
+    void trainsTheDeadLettersOfARemovedSourceAfterADecision(String group) {
         produceEvents("like", 10);
         first.consumeTopic("events", "feed", "like");
-        first.sources.clear();
+        first.removeSources();
 
-        first.consumeTopic("events.invalid", "feed");
+        first.consumeAfterDecision("events.invalid", group, Cause.UNLISTED, Decision.TRAIN);
 
         assertEachRecordIsTrainedOnce(first);
     }
@@ -203,7 +205,7 @@ class SharedDeadLetterTopicTest {
         first.setOffset(10);
 
         assertThatThrownBy(() -> first.consumeTopic("events.invalid", "retry"))
-                .hasMessageContainingAll("dead letter of offset 10", "set back to 10");
+                .hasMessageContainingAll("dead letter of offset 10", "set back");
         first.consumeUntilOffset("events", "feed", 15);
         first.setOffset(20);
         first.consumeTopic("events.invalid", "retry");
@@ -282,12 +284,12 @@ class SharedDeadLetterTopicTest {
         produceEvents("like", 10);
         new Cluster("second", "1").consumeTopic("events", "feed", "like");
         first.consumeTopic("events", "feed", "like");
-        first.sources.clear();
+        first.removeSources();
 
         first.skipToOffset(10);
         produceEvents("like", 10);
         first.consumeTopic("events", "feed", "like");
-        first.consumeTopic("events.invalid", "retry");
+        first.consumeAfterDecision("events.invalid", "retry", Cause.UNLISTED, Decision.TRAIN);
 
         assertEachRecordIsTrainedOnce(first);
         assertThat(first.metrics.getCounts().foreignCount()).isEqualTo(10);
@@ -387,9 +389,6 @@ class SharedDeadLetterTopicTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Cluster version 1 has no runs, so one floor covers a whole partition",
-            withExceptions = AssertionError.class)
     void backfillAtClusterVersion1KeepsEveryDeadLetter() {
         first.incarnation = new ClusterIncarnation("first", "1", 1);
         produceEvents("like", LONG_RUN_RECORD_COUNT);
@@ -399,41 +398,163 @@ class SharedDeadLetterTopicTest {
 
         first.setOffset(0);
         first.consumeUntilOffset("events", "feed", 100, "like");
-        first.consumeTopic("events.invalid", "retry");
+        appendCopies(getRecords("events.invalid").reversed().subList(0, 100));
+        first.consumeAfterDecision("events.invalid", "retry", Cause.REPEATED, Decision.TRAIN);
 
-        assertThat(first.trainedUsers.size()).isEqualTo(LONG_RUN_RECORD_COUNT);
+        assertEachRecordIsTrainedOnce(first);
+        assertStatesHaveTheFirstFormat();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backfillAtClusterVersion1KeepsTheUnreadDeadLettersOfLaterOffsets(boolean hasReturned) {
+        first.incarnation = new ClusterIncarnation("first", "1", 1);
+        produceEvents("like", 20);
+        first.skipToOffset(10);
+        first.consumeTopic("events", "feed", "like");
+        first.setOffset(0);
+        first.consumeUntilOffset("events", "feed", 10);
+        if (hasReturned) {
+            first.setOffset(20);
+        }
+
+        first.consumeAfterDecision("events.invalid", "retry", Cause.REWOUND, Decision.TRAIN);
+
+        assertEachRecordIsTrainedOnce(first);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Without tuvalu.checksum, a correction has the identity of its dead letter",
-            withExceptions = AssertionError.class)
-    void trainsACorrectionOfADeadLetterOfThePreviousRelease() {
-        produceEvents("lkie", 1);
+    void backfillOfADeadLetterTopicAtClusterVersion1KeepsEveryDeadLetterInTheNextOne() {
+        first.incarnation = new ClusterIncarnation("first", "1", 1);
+        produceEvents("like", LONG_RUN_RECORD_COUNT);
+        first.consumeTopic("events", "feed", "like");
+        first.skipToOffset("events.invalid", "retry", 100);
+        first.consumeTopic("events.invalid", "retry", "like");
+        first.consumeUntilOffset("events.invalid", "backfill", 100, "like");
+
+        first.consumeAfterDecision("events.invalid.invalid", "retry", Cause.REPEATED, Decision.TRAIN);
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @Test
+    void rewindAtClusterVersion1HasADecisionForEachSideOfItsOffset() {
+        first.incarnation = new ClusterIncarnation("first", "1", 1);
+        produceEvents("like", 20);
+        first.consumeTopic("events", "feed", "like");
+        first.setOffset(10);
         first.consumeTopic("events", "feed");
-        ConsumerRecord<byte[], byte[]> deadLetter = getRecords("events.invalid").getFirst();
-        deadLetter.headers().remove(DeadLetterId.CHECKSUM_HEADER).remove(DeadLetterId.RUN_HEADER);
-        appendCorrection(deadLetter);
+
+        first.decideAfterFailure("events.invalid", "retry", Cause.UNLISTED, Decision.TRAIN);
+        first.consumeAfterDecision("events.invalid", "retry", Cause.REWOUND, Decision.SKIP);
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @Test
+    void lateCopiesAtClusterVersion1NeedNoDecision() {
+        first.incarnation = new ClusterIncarnation("first", "1", 1);
+        produceEvents("like", LONG_RUN_RECORD_COUNT);
+        first.consumeTopic("events", "feed", "like");
+        appendCopies(getRecords("events.invalid"));
 
         first.consumeTopic("events.invalid", "retry");
 
         assertEachRecordIsTrainedOnce(first);
     }
 
+    /** The records that replace the truncated ones have no later timestamps, and their dead letters are below the floor. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void trainsTheDeadLettersOfRecordsThatReplaceTruncatedOnes(int clusterVersion) {
+        first.incarnation = new ClusterIncarnation("first", "1", clusterVersion);
+        produceEvents("like", LONG_RUN_RECORD_COUNT);
+        first.consumeTopic("events", "feed", "like");
+        first.consumeTopic("events.invalid", "retry");
+        getRecords("events").subList(100, LONG_RUN_RECORD_COUNT).clear();
+        first.setOffset(100);
+        produceEvents("share", 100);
+        first.consumeTopic("events", "feed", "share");
+
+        if (clusterVersion == 1) {
+            first.decideAfterFailure("events.invalid", "retry", Cause.REPEATED, Decision.TRAIN);
+        }
+        first.consumeTopic("events.invalid", "retry");
+
+        assertThat(first.trainedUsers.size()).isEqualTo(LONG_RUN_RECORD_COUNT + 100);
+    }
+
+    /** The source cannot pass the offsets of the unread dead letters, which precede the new ones. */
     @Test
-    @ExpectedToFail(
-            value = "The removal deletes the spans that show the second read",
-            withExceptions = AssertionError.class)
+    void trainsTheDeadLettersBeyondTheEndOfATruncatedTopicAfterADecision() {
+        produceEvents("like", 100);
+        first.consumeTopic("events", "feed", "like");
+        getRecords("events").subList(10, 100).clear();
+        first.setOffset(10);
+
+        first.consumeAfterDecision("events.invalid", "retry", Cause.REWOUND, Decision.TRAIN);
+        produceEvents("share", 10);
+        first.consumeTopic("events", "feed", "share");
+        first.consumeTopic("events.invalid", "retry");
+
+        assertThat(first.trainedUsers).hasSize(110);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void trainsACorrectionOfADeadLetterOfThePreviousRelease(boolean isInvalidInFirstTopic) {
+        ConsumerRecord<byte[], byte[]> deadLetter = writeDeadLettersOfThePreviousRelease(1);
+        appendCopies(List.of(deadLetter));
+        appendCorrection(deadLetter);
+        appendCorrection(deadLetter);
+
+        first.consumeTopic("events.invalid", "retry", isInvalidInFirstTopic ? "like" : "share");
+        first.consumeTopic("events.invalid.invalid", "retry");
+
+        assertEachRecordIsTrainedOnce(first);
+    }
+
+    @Test
+    void correctionOfADeadLetterWhoseValueIsNoLongerListedNeedsADecision() {
+        ConsumerRecord<byte[], byte[]> deadLetter = writeDeadLettersOfThePreviousRelease(LONG_RUN_RECORD_COUNT);
+        appendCorrection(deadLetter);
+        appendCorrection(deadLetter);
+
+        first.consumeAfterDecision("events.invalid", "retry", Cause.REPEATED, Decision.TRAIN);
+
+        assertThat(first.trainedUsers).containsExactly(0L);
+    }
+
+    @Test
     void skipsAnObsoleteDeadLetterAfterARewindAndTheRemovalOfItsSource() {
         produceEvents("like", 10);
         first.consumeTopic("events", "feed", "like");
         first.setOffset(0);
         first.consumeTopic("events", "feed");
-        first.sources.clear();
+        first.removeSources();
 
-        first.consumeTopic("events.invalid", "feed");
+        first.consumeAfterDecision("events.invalid", "feed", Cause.UNLISTED, Decision.SKIP);
 
         assertEachRecordIsTrainedOnce(first);
+    }
+
+    /** Returns the first one. */
+    private ConsumerRecord<byte[], byte[]> writeDeadLettersOfThePreviousRelease(int count) {
+        produceEvents("lkie", count);
+        first.consumeTopic("events", "feed");
+        for (ConsumerRecord<byte[], byte[]> deadLetter : getRecords("events.invalid")) {
+            deadLetter.headers().remove(DeadLetterId.CHECKSUM_HEADER).remove(DeadLetterId.RUN_HEADER);
+        }
+        return getRecords("events.invalid").getFirst();
+    }
+
+    private void appendCopies(List<ConsumerRecord<byte[], byte[]>> deadLetters) {
+        for (ConsumerRecord<byte[], byte[]> deadLetter : List.copyOf(deadLetters)) {
+            deadLetter
+                    .headers()
+                    .forEach(
+                            appendRecord(deadLetter.topic(), deadLetter.value()).headers()::add);
+        }
     }
 
     private void assertStatesHaveTheFirstFormat() {
@@ -485,6 +606,8 @@ class SharedDeadLetterTopicTest {
         private final List<Long> trainedUsers = new ArrayList<>();
         private final ConsumerMetrics metrics = new ConsumerMetrics();
         private ClusterIncarnation incarnation;
+        private UncertainDeadLetters uncertain = UncertainDeadLetters.UNDECIDED;
+        private boolean hasRemovedSource;
 
         Cluster(String clusterId, String incarnation) {
             this.incarnation = new ClusterIncarnation(clusterId, incarnation, 2);
@@ -492,6 +615,26 @@ class SharedDeadLetterTopicTest {
 
         void consumeTopic(String topic, String group, String... unknownActions) {
             consumeUntilOffset(topic, group, getRecords(topic).size(), unknownActions);
+        }
+
+        /** Verifies that the consumer fails for {@code cause}, and repeats it with {@code decision} added to the earlier ones. */
+        void consumeAfterDecision(String topic, String group, Cause cause, Decision decision) {
+            decideAfterFailure(topic, group, cause, decision);
+            consumeTopic(topic, group);
+        }
+
+        void decideAfterFailure(String topic, String group, Cause cause, Decision decision) {
+            assertThatThrownBy(() -> consumeTopic(topic, group))
+                    .hasMessageContaining("--uncertain-dead-letters %s=train", cause);
+            uncertain = new UncertainDeadLetters(ImmutableMap.<Cause, Decision>builder()
+                    .putAll(uncertain.decisions())
+                    .put(cause, decision)
+                    .buildOrThrow());
+        }
+
+        void removeSources() {
+            sources.clear();
+            hasRemovedSource = true;
         }
 
         void consumeUntilOffset(String topic, String group, int endOffset, String... unknownActions) {
@@ -543,11 +686,12 @@ class SharedDeadLetterTopicTest {
             Topology.Builder topology = TOPOLOGY.toBuilder();
             Set.of(unknownActions).forEach(topology::removeActionLabels);
             var settings = new ConsumerSettings(
-                    "", topic, group, topic + ".invalid", ImmutableMap.of(), null, null, true, false);
+                    "", topic, group, topic + ".invalid", ImmutableMap.of(), null, null, true, false, uncertain);
             var producer = new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer());
             var sink = new RecordSink(
                     (request, _) -> saveBatch(request),
-                    () -> new ClusterOffsets(SourceNames.indexSources(List.copyOf(sources.values())), false),
+                    () -> new ClusterOffsets(
+                            SourceNames.indexSources(List.copyOf(sources.values())), !hasRemovedSource),
                     () -> incarnation,
                     new DeadLetterWriter(producer, settings),
                     _ -> List.of(),

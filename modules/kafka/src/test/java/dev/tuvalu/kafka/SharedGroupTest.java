@@ -65,8 +65,17 @@ class SharedGroupTest {
 
     @Test
     void consumerOfADeadClusterDelaysARebalanceByAtMost15Seconds() {
-        var settings =
-                new ConsumerSettings("", "events", "feed", "invalid", ImmutableMap.of(), null, null, false, false);
+        var settings = new ConsumerSettings(
+                "",
+                "events",
+                "feed",
+                "invalid",
+                ImmutableMap.of(),
+                null,
+                null,
+                false,
+                false,
+                UncertainDeadLetters.UNDECIDED);
 
         assertThat(settings.createConsumerConfig(() -> "a")).containsEntry("max.poll.interval.ms", "15000");
     }
