@@ -90,6 +90,19 @@ A model tester found that [a backfill of a dead-letter topic](bugs/dead-letters-
 | A window per combination of runs, from its lowest offset to its floor; a record that any of them covers is a copy | Nothing is trained twice. But a second read of an inner range makes the first run's dead letters there foreign, and its window covered that gap: the unit test lost records. |
 | **The same, with a window per adjacent part of a run** | Chosen. The reader finds the part in the spans of each writer's source. A `--skip-to` in a dead-letter topic starts a run, because it also leaves a gap. |
 
+## Uncertain dead letters
+
+Dead letters of cluster version 1 have no run, those of 0.2.0 no checksum, and a removal deletes the spans. [The reader guessed](bugs/uncertain-dead-letters.md) in each case. The options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Scan the dead-letter topic for an earlier copy | Retention may have deleted it, and it says nothing about a second read of the original. |
+| Keep a removed source's spans | A removal exists to free the source, and earlier removals have kept none. |
+| Train whatever is new in its span | A repair also starts a span, and rejects trained records again. |
+| Fail for every match of a floor without a run | Each late copy after a kill would stop the command. |
+| One flag for all causes | After a rewind at cluster version 1, the dead letters below its offset must be trained, and those above it skipped. |
+| **Store evidence that proves the ordinary copies, fail otherwise, and take a decision per cause** | Chosen. The evidence is a window per span, or of the first values' checksums. Both are further origins, so format version 1 holds them. |
+
 ## Limits
 
 Two limits stay, because the state is bounded: equal corrections that are over 4,096 records apart, and copies that release 0.2.0 spread over several partitions.
