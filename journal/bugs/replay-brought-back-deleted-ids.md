@@ -8,3 +8,7 @@
 - **Cost:** A replay now needs the trainers for its first batch, and after an ingest failover or a deletion of one of its IDs; it waits until they have caught up.
   `ReplayRecoveryIT` therefore kills them after the first events instead of before. Each ID that precedes the latest deletion costs one SHA-256.
 - **Tests:** `DeletionRecordTest.replayOfOlderEventsBringsBackNoDeletedUser`, and `FileReplayerTest.filtersABatchAgainAfterAConcurrentDeletion` with its four neighbors.
+
+**Still open:** a user who returns after her deletion is not trained from a file without timestamps (`trainsAReturnedUserFromAFileWithoutTimestamps`).
+Such a file has the same bytes as one from before the deletion, so no rule is right for both. Its modification time does not decide it, because a copy or a download renews that.
+A refusal would stop every later file for the sake of one user.

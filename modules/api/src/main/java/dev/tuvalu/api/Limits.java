@@ -12,7 +12,10 @@ public final class Limits {
     public static final int MAX_SOURCE_STATE_BYTES = 1 << 20;
     public static final int MAX_UPDATED_SOURCES = 1000;
 
-    /** Keeps the header of a partition's checkpoint, which is one chunk, near 300 KB with the names of Kafka's sources. */
+    /**
+     * Keeps the header of a partition's checkpoint, which is one chunk, near 300 KB with the names of Kafka's sources. It applies once to
+     * the sources of replays, which accumulate, and once to all others.
+     */
     public static final int MAX_PARTITION_SOURCES = 4096;
 
     /** Bounds the same header. A batch that starts below it may exceed it, so no batch is too large to be admitted. */

@@ -33,6 +33,10 @@ public final class SourceNames {
         return name.startsWith(HOLD_PREFIX);
     }
 
+    public static boolean isReplaySource(String name) {
+        return name.startsWith(ReplayGap.SOURCE_PREFIX);
+    }
+
     /** Returns the pseudo-source that records the restore of a snapshot without offsets. */
     public static Source createUnknownOffsetsMarker(Instant snapshotTime) {
         return Source.newBuilder()

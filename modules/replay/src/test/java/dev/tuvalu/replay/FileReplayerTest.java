@@ -48,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileReplayerTest {
     /** Has three stripes, which fill their queues. */
@@ -732,6 +733,18 @@ class FileReplayerTest {
 
         assertThat(replayTexts("user,action\n1,skip\n2,skip\n")).isEqualTo(new Result(1, 0, 1));
         assertThat(cluster.listUsers()).containsExactly(2L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An event without a timestamp counts as older than every deletion",
+            withExceptions = AssertionError.class)
+    void trainsAReturnedUserFromAFileWithoutTimestamps() throws IOException {
+        deleteId("user", 1, START_MILLIS);
+
+        replayTexts("user,action\n1,like\n2,skip\n");
+
+        assertThat(cluster.listUsers()).containsExactly(1L, 2L);
     }
 
     @Test

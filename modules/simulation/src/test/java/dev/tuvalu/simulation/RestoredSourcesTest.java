@@ -227,6 +227,20 @@ class RestoredSourcesTest {
         assertThat(fixture.createModel().reportsIncompleteRestore()).isFalse();
     }
 
+    @Test
+    void restoresSourcesBesideAPartitionFullOfReplays() throws IOException {
+        addSources("replay/", Limits.MAX_PARTITION_SOURCES, 0);
+        snapshot = fixture.takeSnapshot();
+        fixture = new LifecycleFixture(directory, "cluster.partitions = 1");
+        addSources("later-", 10, 0);
+
+        fixture.restoreSnapshot(snapshot);
+
+        assertThat(fixture.createModel().listSources().getSourcesList())
+                .filteredOn(source -> source.getName().startsWith("replay/"))
+                .hasSize(Limits.MAX_PARTITION_SOURCES);
+    }
+
     private void addSources(String prefix, int sourceCount, int stateBytes) {
         List<Source> sources = IntStream.range(0, sourceCount)
                 .mapToObj(index -> Source.newBuilder()

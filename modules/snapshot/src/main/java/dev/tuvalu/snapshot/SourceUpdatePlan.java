@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Divides a restore's changes of sources into updates that the cluster admits. */
 final class SourceUpdatePlan {
@@ -56,7 +57,7 @@ final class SourceUpdatePlan {
                 selectSources(currentSources.getSourcesList(), partition, partitionCount).stream()
                         .filter(source -> !SourceNames.isPlaceholder(source.getName()))
                         .toList()));
-        int maxSourceCount = Math.max(Limits.MAX_PARTITION_SOURCES, stored.size());
+        Map<Boolean, Long> initialCounts = countSourcesByLimit(stored);
         long sizeBytes =
                 stored.values().stream().mapToLong(Source::getSerializedSize).sum();
         for (List<Source> update : updates) {
@@ -73,7 +74,17 @@ final class SourceUpdatePlan {
                 stored.put(SourceNames.getFingerprint(change.getName()), change);
             }
         }
-        checkRoom(stored.size() <= maxSourceCount, partition, Limits.MAX_PARTITION_SOURCES + " sources");
+        countSourcesByLimit(stored)
+                .forEach((isReplaySource, count) -> checkRoom(
+                        count <= Math.max(Limits.MAX_PARTITION_SOURCES, initialCounts.getOrDefault(isReplaySource, 0L)),
+                        partition,
+                        Limits.MAX_PARTITION_SOURCES + (isReplaySource ? " sources of replays" : " sources")));
+    }
+
+    private static Map<Boolean, Long> countSourcesByLimit(Map<Fingerprint, Source> sources) {
+        return sources.values().stream()
+                .collect(Collectors.partitioningBy(
+                        source -> SourceNames.isReplaySource(source.getName()), Collectors.counting()));
     }
 
     private static void checkRoom(boolean hasRoom, int partition, String limit) {

@@ -45,7 +45,11 @@ record PartitionBudgets(PartitionContext context, CommittedState state, Uncommit
                     "The rejected records and states of the sources of partition=%d have reached their limit of %d bytes; remove unused sources if this persists"
                             .formatted(context.partition(), MAX_SOURCE_BYTES));
         }
-        if (batch.hasSource() && !state.sources().tryRegisterSource(BatchEncoder.getFingerprint(batch))) {
+        if (batch.hasSource()
+                && !state.sources()
+                        .tryRegisterSource(
+                                BatchEncoder.getFingerprint(batch),
+                                batch.getSource().getName())) {
             return ErrorMessages.createTooLarge(
                     "source.name",
                     "is new, and partition %d has reached its limit of %d sources"

@@ -14,11 +14,12 @@ import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.ingest.BatchEncoder;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.ingest.proto.PartitionHeader.SourceOffset;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ public final class SourceOffsets {
     public static final int MAX_SOURCE_COUNT = Limits.MAX_PARTITION_SOURCES;
 
     private final Map<Fingerprint, Source> sources = new LinkedHashMap<>();
-    private final Set<Fingerprint> uncommittedSources = new HashSet<>();
+    private final Map<Fingerprint, String> uncommittedNames = new HashMap<>();
     private long sizeBytes;
     private boolean isExhaustive;
 
@@ -94,15 +95,9 @@ public final class SourceOffsets {
         return null;
     }
 
-    /** Counts a source toward the limit before its first commit. Returns false for a new source at the limit. */
-    public boolean tryRegisterSource(Fingerprint source) {
-        if (sources.containsKey(source)) {
-            return true;
-        }
-        if (countSources() < MAX_SOURCE_COUNT) {
-            uncommittedSources.add(source);
-        }
-        return uncommittedSources.contains(source);
+    /** Counts a source toward its limit before its first commit. Returns false for a new source at that limit. */
+    public boolean tryRegisterSource(Fingerprint source, String name) {
+        return isRegistered(source) || tryRegisterSources(Map.of(source, name), Set.of());
     }
 
     /** The same for all new sources of an update, whose removals make room for them. */
@@ -110,24 +105,16 @@ public final class SourceOffsets {
         Set<Fingerprint> removed = update.getRemovedNamesList().stream()
                 .map(SourceNames::getFingerprint)
                 .collect(Collectors.toSet());
-        Set<Fingerprint> added = update.getSourcesList().stream()
-                .map(source -> SourceNames.getFingerprint(source.getName()))
-                .filter(source -> !sources.containsKey(source)
-                        && !uncommittedSources.contains(source)
-                        && !removed.contains(source))
-                .collect(Collectors.toSet());
-        long growth =
-                added.size() - removed.stream().filter(sources::containsKey).count();
-        if (growth > 0 && countSources() + growth > MAX_SOURCE_COUNT) {
-            return false;
-        }
-        uncommittedSources.addAll(added);
-        return true;
+        var added = new HashMap<Fingerprint, String>();
+        update.getSourcesList()
+                .forEach(source -> added.put(SourceNames.getFingerprint(source.getName()), source.getName()));
+        added.keySet().removeIf(source -> isRegistered(source) || removed.contains(source));
+        return tryRegisterSources(added, removed);
     }
 
     /** Stops counting the sources whose first batches will not be committed. */
     public void releaseUncommittedSources() {
-        uncommittedSources.clear();
+        uncommittedNames.clear();
     }
 
     public void addBatches(List<StoredBatch> batches) {
@@ -164,8 +151,31 @@ public final class SourceOffsets {
         return new LinkedHashMap<>(sources);
     }
 
-    private int countSources() {
-        return sources.size() + uncommittedSources.size();
+    private boolean isRegistered(Fingerprint source) {
+        return sources.containsKey(source) || uncommittedNames.containsKey(source);
+    }
+
+    private boolean tryRegisterSources(Map<Fingerprint, String> addedNames, Set<Fingerprint> removed) {
+        Predicate<String> isReplaySource = SourceNames::isReplaySource;
+        for (Predicate<String> isCounted : List.of(isReplaySource, isReplaySource.negate())) {
+            long growth = addedNames.values().stream().filter(isCounted).count()
+                    - removed.stream()
+                            .filter(sources::containsKey)
+                            .map(source -> getSource(source).getName())
+                            .filter(isCounted)
+                            .count();
+            if (growth > 0 && countSources(isCounted) + growth > MAX_SOURCE_COUNT) {
+                return false;
+            }
+        }
+        uncommittedNames.putAll(addedNames);
+        return true;
+    }
+
+    private long countSources(Predicate<String> isCounted) {
+        return Stream.concat(sources.values().stream().map(Source::getName), uncommittedNames.values().stream())
+                .filter(isCounted)
+                .count();
     }
 
     /** Returns the default instance for an unknown source. */
@@ -207,7 +217,7 @@ public final class SourceOffsets {
     private void putSource(Fingerprint fingerprint, Source source) {
         sizeBytes += source.getSerializedSize() - getSource(fingerprint).getSerializedSize();
         sources.put(fingerprint, source);
-        uncommittedSources.remove(fingerprint);
+        uncommittedNames.remove(fingerprint);
     }
 
     private void removeSource(Fingerprint fingerprint) {

@@ -32,23 +32,58 @@ final class SourceLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The sources of finished replays count toward the limit forever",
-            withExceptions = AssertionError.class)
     void finishedReplaysLeaveRoomForANewSource() {
-        var replays = UpdateSourcesRequest.newBuilder().setBatchId("replays");
-        IntStream.range(0, MAX_SOURCE_COUNT)
-                .forEach(index -> replays.addSourcesBuilder()
-                        .setName("replay/2/4/%032x/0-0".formatted(index))
-                        .setOffset(2));
-        cluster.awaitToken(ingest.updateSources(replays.build()));
-        var batch = TestBatches.createBatch(1).toBuilder().clearBatchId();
-        batch.getSourceBuilder().setName("new").setEndOffset(1);
+        storeFinishedReplays();
 
-        var response = ingest.sendEvents(batch.build());
+        var response = startSource("new");
         cluster.runForMillis(1000);
 
         assertThat(response).isCompleted();
+        cluster.awaitToken(updateSources(1, MAX_SOURCE_COUNT));
+        assertThat(cluster.awaitFailure(startSource("further")).getCode()).isEqualTo(ErrorCode.TOO_LARGE);
+    }
+
+    @Test
+    void removalOfAnotherSourceMakesNoRoomForAReplay() {
+        storeFinishedReplays();
+        cluster.awaitToken(updateSources(0, 1));
+        var update = UpdateSourcesRequest.newBuilder().setBatchId("exchange").addRemovedNames("source-0");
+        update.addSourcesBuilder().setName(formatReplaySource(MAX_SOURCE_COUNT)).setOffset(2);
+
+        assertThat(cluster.awaitFailure(ingest.updateSources(update.build())).getCode())
+                .isEqualTo(ErrorCode.TOO_LARGE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The sources of finished replays count toward the limit of replays forever",
+            withExceptions = AssertionError.class)
+    void finishedReplaysLeaveRoomForANewReplay() {
+        storeFinishedReplays();
+
+        var response = startSource(formatReplaySource(MAX_SOURCE_COUNT));
+        cluster.runForMillis(1000);
+
+        assertThat(response).isCompleted();
+    }
+
+    private void storeFinishedReplays() {
+        var replays = UpdateSourcesRequest.newBuilder().setBatchId("replays");
+        IntStream.range(0, MAX_SOURCE_COUNT)
+                .forEach(index -> replays.addSourcesBuilder()
+                        .setName(formatReplaySource(index))
+                        .setOffset(2));
+        cluster.awaitToken(ingest.updateSources(replays.build()));
+    }
+
+    private static String formatReplaySource(int index) {
+        return "replay/2/4/%032x/0-0".formatted(index);
+    }
+
+    private CompletableFuture<TokenResponse> startSource(String name) {
+        var batch = TestBatches.createBatch(1).toBuilder().clearBatchId();
+        batch.getSourceBuilder().setName(name).setEndOffset(1);
+        return ingest.sendEvents(batch.build());
     }
 
     private CompletableFuture<TokenResponse> updateSources(int firstIndex, int endIndex, String... removedNames) {
