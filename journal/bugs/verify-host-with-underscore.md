@@ -4,7 +4,7 @@
 
 **Cause.** gRPC's name resolver uses `java.net.URI`, which accepts no such host, so creating a connection threw.
 
-**Fix.** `UnderscoreResolver` resolves those names, again after each lost connection. Over TLS the node counts as unreachable, with the reason, because Java verifies no such name.
+**Fix.** `HostResolver` resolves those names, again after each lost connection. Over TLS the node counts as unreachable, with the reason, because Java verifies no such name.
 
 **Cost.** None for other host names.
 

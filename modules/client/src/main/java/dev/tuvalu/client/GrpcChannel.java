@@ -77,8 +77,7 @@ final class GrpcChannel implements AutoCloseable {
         boolean usesTls = url.startsWith("https://");
         checkArgument(usesTls || url.startsWith("http://"), URL_ERROR, url);
         URI uri = URI.create(url);
-        checkArgument(
-                (uri.getHost() != null && uri.getPort() > 0) || UnderscoreResolver.isApplicable(uri), URL_ERROR, url);
+        checkArgument((uri.getHost() != null && uri.getPort() > 0) || HostResolver.isApplicable(uri), URL_ERROR, url);
         ChannelCredentials credentials =
                 usesTls ? createTlsCredentials(settings.trustManagers()) : InsecureChannelCredentials.create();
         channel = createChannel(uri, credentials);
@@ -130,7 +129,7 @@ final class GrpcChannel implements AutoCloseable {
         channel.shutdownNow();
     }
 
-    /** The reconnect backoff of gRPC grows to two minutes, which would keep a restarted node unused for as long. */
+    /** The reconnect backoff of gRPC grows to two minutes, which would keep a restarted node unused for as long. This also resolves its name again. */
     private void resetReconnectBackoff() {
         long nowNanos = System.nanoTime();
         if (nowNanos - lastReconnectNanos >= RECONNECT_INTERVAL_NANOS) {
@@ -140,9 +139,9 @@ final class GrpcChannel implements AutoCloseable {
     }
 
     private static ManagedChannel createChannel(URI uri, ChannelCredentials credentials) {
-        NettyChannelBuilder builder = uri.getHost() != null
-                ? NettyChannelBuilder.forAddress(uri.getHost(), uri.getPort(), credentials)
-                : NettyChannelBuilder.forTarget(UnderscoreResolver.formatTarget(uri), credentials);
+        NettyChannelBuilder builder = HostResolver.isApplicable(uri)
+                ? NettyChannelBuilder.forTarget(HostResolver.formatTarget(uri), credentials)
+                : NettyChannelBuilder.forAddress(uri.getHost(), uri.getPort(), credentials);
         return builder.eventLoopGroup(IO_THREADS)
                 .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .directExecutor()

@@ -13,7 +13,10 @@ import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.client.FakeCluster.Node;
 import io.grpc.Status;
+import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -22,12 +25,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.SetSystemProperty;
 
 class TuvaluClientTest {
@@ -284,9 +285,6 @@ class TuvaluClientTest {
     /** The property extends gRPC's cache from 30 s, so that a pause of this JVM cannot let the address expire. */
     @Test
     @SetSystemProperty(key = "networkaddress.cache.ttl", value = "3600")
-    @ExpectedToFail(
-            value = "gRPC and the JVM cache a host's address for 30 s, also after a failed connection",
-            withExceptions = ConditionTimeoutException.class)
     void returnsToAReplicaThatRestartsWithAnotherAddress() {
         firstReplica.host = "moving-replica.test";
         TestHostResolver.ADDRESSES_BY_HOST.put(firstReplica.host, firstReplica.bindAddress);
@@ -300,6 +298,25 @@ class TuvaluClientTest {
             TestHostResolver.ADDRESSES_BY_HOST.put(firstReplica.host, firstReplica.bindAddress);
 
             await().atMost(Duration.ofSeconds(4))
+                    .untilAsserted(() -> assertThat(client.getStatus()).succeedsWithin(TIMEOUT));
+        }
+    }
+
+    /** The old address of a pod drops packets, so the attempt to connect to it does not fail. */
+    @Test
+    void leavesAnOldAddressThatDoesNotRespond() throws IOException {
+        firstReplica.host = "silent-replica.test";
+        var oldAddress = InetAddress.ofLiteral("127.0.0.3");
+        TestHostResolver.ADDRESSES_BY_HOST.put(firstReplica.host, oldAddress);
+        ClientSettings settings =
+                createSettings().setReadTimeout(Duration.ofMillis(500)).build();
+        try (var _ = new ServerSocket(URI.create(firstReplica.getUrl()).getPort(), 8, oldAddress);
+                var client = NodeClient.connect(firstReplica.getUrl(), settings)) {
+            assertFailure(client.getStatus(), ErrorCode.UNAVAILABLE);
+
+            TestHostResolver.ADDRESSES_BY_HOST.put(firstReplica.host, firstReplica.bindAddress);
+
+            await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThat(client.getStatus()).succeedsWithin(TIMEOUT));
         }
     }
