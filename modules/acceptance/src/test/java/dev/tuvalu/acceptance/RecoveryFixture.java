@@ -11,17 +11,20 @@ import dev.tuvalu.api.v1.Column;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.LocalNode;
 import dev.tuvalu.client.EventBatchBuilder;
 import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.log.proto.CheckpointMetadata;
+import dev.tuvalu.log.proto.LogLedger;
 import dev.tuvalu.log.proto.LogMetadata;
 import dev.tuvalu.storage.StorageClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -170,6 +173,25 @@ abstract class RecoveryFixture {
                             .build())
                     .join();
         }
+    }
+
+    List<Source> listSources() throws IOException {
+        try (TuvaluClient client = cluster.connectClient()) {
+            return client.listSources().join().getSourcesList();
+        }
+    }
+
+    static List<LogLedger> listLedgers(StorageClient storage) throws IOException {
+        var ledgers = new ArrayList<LogLedger>();
+        for (String path : List.of("/logs/events-0", "/logs/events-1")) {
+            ledgers.addAll(LogMetadata.parseFrom(storage.getStorage()
+                            .metadata()
+                            .readLinearizable(path)
+                            .join()
+                            .value())
+                    .getLedgersList());
+        }
+        return ledgers;
     }
 
     String readLogs(String... names) throws IOException {

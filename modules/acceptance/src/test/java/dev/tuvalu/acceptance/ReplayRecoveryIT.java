@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tuvalu.api.v1.Source;
-import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.log.proto.LogLedger;
-import dev.tuvalu.log.proto.LogMetadata;
 import dev.tuvalu.storage.StorageClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -99,24 +96,5 @@ class ReplayRecoveryIT extends RecoveryFixture {
                                         !earlierNames.contains(source.getName()) && source.getOffset() >= offset)
                                 .count()
                         == STRIPE_COUNT);
-    }
-
-    private List<Source> listSources() throws IOException {
-        try (TuvaluClient client = cluster.connectClient()) {
-            return client.listSources().join().getSourcesList();
-        }
-    }
-
-    private static List<LogLedger> listLedgers(StorageClient storage) throws IOException {
-        var ledgers = new ArrayList<LogLedger>();
-        for (String path : List.of("/logs/events-0", "/logs/events-1")) {
-            ledgers.addAll(LogMetadata.parseFrom(storage.getStorage()
-                            .metadata()
-                            .readLinearizable(path)
-                            .join()
-                            .value())
-                    .getLedgersList());
-        }
-        return ledgers;
     }
 }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 /**
  * Offsets of a replay's source whose events a repair has lost, although that source has passed them. The repair stores each gap as
  * a source of its own at offset 0, which a repeated replay advances to {@code endOffset}. That source can have gaps too.
+ * A Kafka partition has such gaps as well, and its consumer fails until they are removed.
  *
  * @param isUncertain whether some shard may have trained some of those events
  */
@@ -16,7 +17,15 @@ public record ReplayGap(String parentName, long startOffset, long endOffset, boo
     /** The start of the name of every source of a replay. */
     public static final String SOURCE_PREFIX = "replay/";
 
-    private static final Pattern NAME = Pattern.compile("(replay/.+)/(uncertain-)?gap/(\\d{1,18})-(\\d{1,18})/\\d+");
+    private static final Pattern PARENT_NAME = Pattern.compile("replay/.+|kafka/[^/]+/\\d+/.+", Pattern.DOTALL);
+
+    private static final Pattern NAME =
+            Pattern.compile("(" + PARENT_NAME + ")/(uncertain-)?gap/(\\d{1,18})-(\\d{1,18})/\\d+", Pattern.DOTALL);
+
+    /** Returns whether the sender of that source reads its gaps. */
+    public static boolean canHaveGaps(String sourceName) {
+        return PARENT_NAME.matcher(sourceName).matches();
+    }
 
     public static Optional<ReplayGap> parseName(String sourceName) {
         return Optional.of(NAME.matcher(sourceName))

@@ -28,6 +28,7 @@ final class ConsumedRanges {
         initialOffsets = new InitialOffsets(
                 topic, client, executor, metrics, topic.getCommits().marker());
         ClusterOffsets offsets = ClusterOffsets.fetchOffsets(client);
+        LostRanges.checkNoGaps(topic, offsets);
         List<TopicPartition> partitions = topic.listPartitions(0);
         TopicPosition skipPosition = topic.settings().skipPosition();
         TopicPosition stopPosition = topic.settings().stopPosition();

@@ -160,6 +160,7 @@ final class PollLoop implements ConsumerRebalanceListener {
     @VisibleForTesting
     void synchronizeOffsets() {
         ClusterOffsets offsets = ClusterOffsets.fetchOffsets(client);
+        LostRanges.checkNoGaps(topic, offsets);
         var moved =
                 Map.copyOf(Maps.filterEntries(pipelines, entry -> hasMoved(entry.getKey(), entry.getValue(), offsets)));
         startPipelines(moved.keySet(), offsets);

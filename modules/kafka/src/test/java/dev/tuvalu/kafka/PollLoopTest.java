@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.reflect.Reflection;
+import dev.tuvalu.api.ReplayGap;
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.TuvaluClient;
@@ -33,6 +35,8 @@ import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Consumes a topic with one partition. */
 class PollLoopTest {
@@ -106,6 +110,26 @@ class PollLoopTest {
     }
 
     @Test
+    void failsForAGapThatARepairHasStored() {
+        PollLoop loop = startLoop();
+
+        storeGap(topic.formatSourceName(PARTITION), 0);
+
+        assertThatThrownBy(loop::synchronizeOffsets).hasMessageContaining("lost offsets 10 to 19 of events-0");
+        assertThatThrownBy(this::createLoop).hasMessageContaining("lost offsets 10 to 19 of events-0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-other-group, 0", "'', 20"})
+    void ignoresAFinishedGapAndThatOfAnotherGroup(String groupSuffix, long gapOffset) {
+        storeGap(topic.formatSourceName(PARTITION) + groupSuffix, gapOffset);
+
+        startLoop().synchronizeOffsets();
+
+        assertThat(consumer.position(PARTITION)).isZero();
+    }
+
+    @Test
     void reportsAStallAndNoLagUntilItJoinsItsGroup() throws IOException {
         PollLoop loop = createLoop();
 
@@ -150,6 +174,14 @@ class PollLoopTest {
             assertThat(metrics.getStallSeconds()).isEqualTo((double) seconds);
             assertThat(ConsumerMetricsTest.scrapeLag(metrics)).isEmpty();
         }
+    }
+
+    private void storeGap(String parentName, long gapOffset) {
+        cluster.sources = cluster.sources.toBuilder()
+                .addSources(Source.newBuilder()
+                        .setName(new ReplayGap(parentName, 10, 20, false).formatName(1, Set.of()))
+                        .setOffset(gapOffset))
+                .build();
     }
 
     private PollLoop startLoop() {

@@ -117,7 +117,7 @@ final class SourceGaps {
     List<ReplayGap> listNewReplayGaps(PartitionHeader position) {
         List<ReplayGap> newGaps = new ArrayList<>();
         progressByName.forEach((name, progress) -> {
-            if (name.startsWith(ReplayGap.SOURCE_PREFIX)) {
+            if (ReplayGap.canHaveGaps(name)) {
                 RangeMap<Long, Outcome> gaps = TreeRangeMap.create();
                 gaps.putAll(progress.gaps);
                 for (SourceOffset source : position.getSourceOffsetsList()) {

@@ -51,6 +51,17 @@ class SourceGapsTest {
     }
 
     @Test
+    void storesTheGapOfAKafkaPartition() {
+        String name = "kafka/topic-id/0/feed";
+        addBatch(name, 0, 10);
+        addBatch(name, 10, 20, Outcome.UNTRAINED);
+        addBatch(name, 20, 30);
+
+        assertThat(gaps.listNewReplayGaps(createHeader("other", 0)))
+                .containsExactly(new ReplayGap(name, 10, 20, false));
+    }
+
+    @Test
     void rememberedBatchesDivideAGapAndALostEndIsNone() {
         addBatch("replay/a", 0, 10, Outcome.UNCERTAIN);
         addBatch("replay/a", 10, 20, Outcome.UNTRAINED);
