@@ -8,6 +8,8 @@ public final class ErrorMessages {
     private static final Pattern UNKNOWN_ACTION_MESSAGE =
             Pattern.compile("(events\\[\\d+]\\.action|action_names\\[\\d+]): \".*\" is not one of ");
 
+    private static final String LAGGING_COPY_MESSAGE = "does not reflect min_token and min_version yet";
+
     private ErrorMessages() {}
 
     public static TuvaluException createInvalidArgument(String fieldName, String problem) {
@@ -34,6 +36,18 @@ public final class ErrorMessages {
                 && UNKNOWN_ACTION_MESSAGE
                         .matcher(String.valueOf(error.getMessage()))
                         .find();
+    }
+
+    /** Callers recognize this error by its message, which must not change. */
+    public static TuvaluException createLaggingCopyError(int shard, String nodeName) {
+        return new TuvaluException(
+                ErrorCode.UNAVAILABLE,
+                "The copy of shard %d on %s %s".formatted(shard, nodeName, LAGGING_COPY_MESSAGE));
+    }
+
+    public static boolean isLaggingCopyError(TuvaluException error) {
+        return error.getCode() == ErrorCode.UNAVAILABLE
+                && String.valueOf(error.getMessage()).contains(LAGGING_COPY_MESSAGE);
     }
 
     /** Quotes a caller's value, truncated so that the error stays small and on one line. */

@@ -72,12 +72,12 @@ final class ReplayCommand extends Subcommand {
 
     private void replayFiles(List<Path> files, GrpcConnection connection) throws IOException {
         try (SortedEvents history = input.loadEvents(files, EventSchema.fromTopology(connection.getTopology()))) {
+            var retries = new ReplayRetries(input::printNotice, Ticker.systemTicker());
             var sender = new ReplaySender(
                     connection::listSources,
-                    new DeletionReader(connection)::readDeletions,
+                    new DeletionReader(connection, retries)::readDeletions,
                     connection::sendBatch,
-                    input::printNotice,
-                    Ticker.systemTicker());
+                    retries);
             FileReplayer.Result result = FileReplayer.replayEvents(
                     history,
                     new FileReplayer.Options(replayId, eventRate, allowsLostOffsets, allowsUnrecordedDeletions),

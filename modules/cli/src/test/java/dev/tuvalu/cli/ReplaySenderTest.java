@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.TokenResponse;
@@ -54,6 +55,14 @@ final class ReplaySenderTest {
     }
 
     @Test
+    void waitsForATrainerWithABacklogBeyondTheTimeout() {
+        TuvaluException lag = ErrorMessages.createLaggingCopyError(0, "trainer-0");
+
+        assertThat(sendBatch(_ -> failForTenMinutes(lag))).isEqualTo(Delivery.SAVED);
+        assertThat(notices).hasSize(10);
+    }
+
+    @Test
     void failsAfterTheTimeoutWhileTheClusterIsUnavailable() {
         assertThatThrownBy(() -> sendBatch(_ -> failForTenMinutes(ErrorCode.UNAVAILABLE)))
                 .hasMessage("refused");
@@ -61,9 +70,13 @@ final class ReplaySenderTest {
     }
 
     private CompletableFuture<TokenResponse> failForTenMinutes(ErrorCode code) {
+        return failForTenMinutes(new TuvaluException(code, "refused"));
+    }
+
+    private CompletableFuture<TokenResponse> failForTenMinutes(TuvaluException error) {
         elapsed = elapsed.plusMinutes(1);
         return elapsed.toMinutes() <= 10
-                ? CompletableFuture.failedFuture(new TuvaluException(code, "refused"))
+                ? CompletableFuture.failedFuture(error)
                 : CompletableFuture.completedFuture(TokenResponse.getDefaultInstance());
     }
 
@@ -85,8 +98,7 @@ final class ReplaySenderTest {
                         CompletableFuture::new,
                         () -> new ObservedDeletions(DeletionSet.EMPTY, ""),
                         (_, listener) -> call.apply(listener),
-                        notices::add,
-                        ticker)
+                        new ReplayRetries(notices::add, ticker))
                 .sendBatch(SendEventsRequest.getDefaultInstance())
                 .delivery();
     }

@@ -9,6 +9,7 @@ import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.client.TuvaluClient;
 import dev.tuvalu.core.data.DeletionSet;
+import dev.tuvalu.core.data.ShardDeletionRecords;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -60,7 +61,7 @@ final class DeletionTracker implements AutoCloseable {
                     .build();
             records.add(ClusterCalls.retryCall(() -> callAnyTrainer(request)));
         }
-        return new Copy(DeletionSet.fromRecords(records), token);
+        return new Copy(ShardDeletionRecords.mergeRecords(records, System.currentTimeMillis()), token);
     }
 
     /** Tries each trainer in turn, starting with the one that last had the shard. */

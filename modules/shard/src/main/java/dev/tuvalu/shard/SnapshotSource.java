@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigRenderOptions;
 import com.typesafe.config.ConfigUtil;
-import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
@@ -70,10 +69,7 @@ public final class SnapshotSource {
                                         // The copy may have been discarded since it reflected the token.
                                         ShardReadView readView = copy.getReadView();
                                         if (readView == null || !reflectsToken.test(readView)) {
-                                            throw new TuvaluException(
-                                                    ErrorCode.UNAVAILABLE,
-                                                    "The copy of shard %d on %s does not reflect min_token and min_version yet"
-                                                            .formatted(copy.getShard(), context.name()));
+                                            throw ErrorMessages.createLaggingCopyError(copy.getShard(), context.name());
                                         }
                                         copy.getLoop()
                                                 .onComplete(

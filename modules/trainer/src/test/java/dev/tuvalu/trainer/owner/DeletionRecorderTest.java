@@ -8,10 +8,11 @@ import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.data.ShardDeletionRecords;
 import dev.tuvalu.shard.proto.Step;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeletionRecorderTest {
     private static final Schema SCHEMA = Schema.fromConfig(ConfigFactory.load());
@@ -32,9 +33,6 @@ class DeletionRecorderTest {
 
     /** The consume command refuses every record that is not later than the truncated timestamp. */
     @Test
-    @ExpectedToFail(
-            value = "One deletion at a future clock raises the timestamps of all later ones",
-            withExceptions = AssertionError.class)
     void truncatedRecordIsCompleteForNewEventsAfterOneDeletionAtAFutureClock() {
         DeletionSet committed = recordDeletion(
                 DeletionSet.EMPTY, 0, CALL_MILLIS + Duration.ofDays(30).toMillis());
@@ -42,7 +40,23 @@ class DeletionRecorderTest {
             committed = recordDeletion(committed, id, CALL_MILLIS + id);
         }
 
-        assertThat(committed.truncateTo(16).getTruncatedTimestamp()).isLessThan(CALL_MILLIS + 100);
+        // The last dropped deletion is that of the ID 83.
+        assertThat(readTruncationTime(committed.truncateTo(16))).isBetween(CALL_MILLIS + 83, CALL_MILLIS + 99);
+    }
+
+    @Test
+    void truncationCoversADroppedDeletionThatIsLaterThanTheCallsOfABacklog() {
+        DeletionSet committed = recordDeletion(DeletionSet.EMPTY, 0, CALL_MILLIS);
+        for (long id = 1; id < 20; id++) {
+            committed = recordDeletion(committed, id, CALL_MILLIS - 1000 + id);
+        }
+
+        assertThat(readTruncationTime(committed.truncateTo(16))).isGreaterThanOrEqualTo(CALL_MILLIS);
+    }
+
+    private static long readTruncationTime(DeletionSet shard) {
+        return ShardDeletionRecords.mergeRecords(List.of(shard.toRecord()), CALL_MILLIS + 100)
+                .getTruncatedTimestamp();
     }
 
     private static DeletionSet recordDeletion(DeletionSet committed, long id, long callMillis) {
