@@ -104,6 +104,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Keeping a deleted user deleted](deletion-record.md)
 - [Exporting a shard at one version](export.md)
 - [A snapshot at one cut, without stopping anything](aligned-cuts.md)
+- [Fingerprints in snapshots](fingerprints-in-snapshots.md)
 - [The speed of a large restore](restore-speed.md)
 
 ## Speed

@@ -245,7 +245,9 @@ class MetadataRecoveryIT extends RecoveryFixture {
         String outcome = sendUntilSavedOrRefused(batch, "fingerprints are lost");
 
         assertThat(readEventCounts()).isEqualTo(expectedCounts);
-        assertThat(outcome).contains("fingerprints are lost");
+        // The snapshot has the fingerprint of this batch, but any other may be the retry of a later one.
+        assertThat(outcome).isEmpty();
+        waitUntilRefused(createBatch(USER_IDS).setBatchId("unknown").build(), "fingerprints are lost");
     }
 
     private void removeLostFingerprintsMarker(String batchId) {

@@ -95,7 +95,7 @@ class SnapshotCutIT {
         }
         assertThat(cluster.readRows("replica-0", "user", List.of(0L, 1L)).getPresentList())
                 .containsExactly(false, true);
-        assertThat(s3.listFiles("daily/monday")).hasSize(9).contains("SHA256SUMS");
+        assertThat(s3.listFiles("daily/monday")).hasSize(12).contains("SHA256SUMS", "fingerprints-2.bin");
     }
 
     /** Injects the fault once the command has begun to copy. */

@@ -6,6 +6,10 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.CreateCutRequest;
 import dev.tuvalu.api.v1.Cut;
+import dev.tuvalu.api.v1.FingerprintPage;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsResponse;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
@@ -22,6 +26,7 @@ import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.NodeProbe;
 import dev.tuvalu.client.ClientSettings;
+import dev.tuvalu.client.NodeClient;
 import dev.tuvalu.loadgen.connection.Calls;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
 import dev.tuvalu.monitoring.HealthCause;
@@ -34,6 +39,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Reaches a cluster's model through the public interface. A failed read is repeated on any trainer that has the shard. */
@@ -102,16 +108,17 @@ final class RemoteModel implements ClusterModel, AutoCloseable {
 
     @Override
     public Optional<SourceList> listSourcesAt(String cutToken) {
-        return retryCall(() -> {
-            List<Topology.Node> nodes = listIngestNodes();
-            return connection
-                    .getNodeClient(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())))
-                    .listSourcesAt(cutToken)
-                    .thenApply(Optional::of)
-                    .exceptionallyCompose(error -> Calls.getErrorCode(error) == ErrorCode.STALE
-                            ? CompletableFuture.completedFuture(Optional.empty())
-                            : CompletableFuture.failedFuture(error));
-        });
+        return readCutState(node -> node.listSourcesAt(cutToken));
+    }
+
+    @Override
+    public Optional<FingerprintPage> readFingerprints(ReadFingerprintsRequest request) {
+        return readCutState(node -> node.readFingerprints(request));
+    }
+
+    @Override
+    public RestoreFingerprintsResponse restoreFingerprints(RestoreFingerprintsRequest request) {
+        return retryCall(() -> drawIngestNode().restoreFingerprints(request));
     }
 
     @Override
@@ -173,6 +180,20 @@ final class RemoteModel implements ClusterModel, AutoCloseable {
     @Override
     public void close() {
         connection.close();
+    }
+
+    /** Returns nothing if a partition's leader no longer has the state of the cut. */
+    private <T> Optional<T> readCutState(Function<NodeClient, CompletableFuture<T>> call) {
+        return retryCall(() -> call.apply(drawIngestNode())
+                .thenApply(Optional::of)
+                .exceptionallyCompose(error -> Calls.getErrorCode(error) == ErrorCode.STALE
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(error)));
+    }
+
+    private NodeClient drawIngestNode() {
+        List<Topology.Node> nodes = listIngestNodes();
+        return connection.getNodeClient(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())));
     }
 
     private List<Topology.Node> listIngestNodes() {

@@ -1,6 +1,8 @@
 package dev.tuvalu.cli;
 
 import com.google.common.io.Closer;
+import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.snapshot.ModelLifecycle;
 import dev.tuvalu.snapshot.ModelRestorer;
 import dev.tuvalu.snapshot.Snapshot;
@@ -75,6 +77,7 @@ final class RestoreCommand extends Subcommand {
         var options = new ModelRestorer.Options(allowEviction, allowUnrecordedDeletions, rewindSources, otherClusters);
         try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout())) {
             printResult(new ModelRestorer(model, snapshot, options, new SecureRandom()).restoreModel());
+            printLostFingerprints(model.listSources());
             snapshot.getSources().ifPresent(this::printOverlap);
             snapshot.getSources()
                     .ifPresentOrElse(
@@ -82,6 +85,17 @@ final class RestoreCommand extends Subcommand {
                             () -> getOutput()
                                     .println(
                                             "The snapshot has format version 1, whose release recorded no deletions. Repeat those between the snapshot and the upgrade."));
+        }
+    }
+
+    private void printLostFingerprints(SourceList sources) {
+        if (sources.getSourcesList().stream()
+                .anyMatch(source -> source.getName().equals(SourceNames.LOST_FINGERPRINTS_MARKER))) {
+            getOutput()
+                    .printf(
+                            "Batches are refused for up to ingest.retry_horizon, because fingerprints were lost or exceed"
+                                    + " ingest.max_fingerprints. Once no client retries an earlier batch, run: tuvalu sources --remove '%s'%n",
+                            SourceNames.LOST_FINGERPRINTS_MARKER);
         }
     }
 

@@ -18,12 +18,16 @@ import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.FinalizeUpgradeRequest;
+import dev.tuvalu.api.v1.FingerprintPage;
 import dev.tuvalu.api.v1.HealthRequest;
 import dev.tuvalu.api.v1.IngestGrpc;
 import dev.tuvalu.api.v1.ListDeletionsRequest;
 import dev.tuvalu.api.v1.ListSourcesRequest;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.api.v1.RemoveNodeRequest;
 import dev.tuvalu.api.v1.RemoveNodeResponse;
+import dev.tuvalu.api.v1.RestoreFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsResponse;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowsGrpc;
@@ -198,6 +202,14 @@ public final class NodeClient implements NodeCalls {
                 IngestGrpc.getListSourcesMethod(),
                 ListSourcesRequest.newBuilder().setAtToken(atToken).build(),
                 SNAPSHOT_STEPS_TIMEOUT.toNanos());
+    }
+
+    public CompletableFuture<FingerprintPage> readFingerprints(ReadFingerprintsRequest request) {
+        return startCall(IngestGrpc.getReadFingerprintsMethod(), request, SNAPSHOT_STEPS_TIMEOUT.toNanos());
+    }
+
+    public CompletableFuture<RestoreFingerprintsResponse> restoreFingerprints(RestoreFingerprintsRequest request) {
+        return startCall(IngestGrpc.getRestoreFingerprintsMethod(), request, SNAPSHOT_STEPS_TIMEOUT.toNanos());
     }
 
     public CompletableFuture<RestoreRowsResponse> restoreRows(RestoreRowsRequest request) {

@@ -4,12 +4,18 @@ import static dev.tuvalu.core.runtime.LoopFutures.callOnLoop;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.MessageLite;
+import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.ErrorMessages;
+import dev.tuvalu.api.FingerprintPages;
 import dev.tuvalu.api.RoutingHash;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.FingerprintPage;
 import dev.tuvalu.api.v1.PartitionStatus;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SourceList;
@@ -35,6 +41,7 @@ import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.core.storage.Storage;
 import dev.tuvalu.ingest.clock.ClockExchange;
 import dev.tuvalu.ingest.deduplication.FingerprintEditor;
+import dev.tuvalu.ingest.deduplication.FingerprintRestores;
 import dev.tuvalu.ingest.deduplication.FingerprintSet;
 import dev.tuvalu.ingest.operation.BarrierRounds;
 import dev.tuvalu.ingest.operation.OperationSequencer;
@@ -156,6 +163,7 @@ public final class IngestNode implements IngestService {
         transport.register(LeaderMethods.CONFIRM_OFFSET, this::confirmOffset);
         transport.register(LeaderMethods.GET_HEADS, this::readLocalHeads);
         transport.register(LeaderMethods.LIST_SOURCES, this::listLocalSources);
+        transport.register(LeaderMethods.READ_FINGERPRINTS, this::readLocalFingerprints);
         transport.register(ClockExchange.EXCHANGE_CLOCKS, clockExchange::respondToExchange);
         transport.register(LeaderMethods.READ_STATE, this::readLocalState);
         transport.register(FingerprintEditor.READ_COPY, this::readLocalCopy);
@@ -298,6 +306,45 @@ public final class IngestNode implements IngestService {
                                 .setAtOffset(token.getOffset(index))
                                 .build()))
                 .thenApply(SourceRequests::mergeLists);
+    }
+
+    @Override
+    public CompletableFuture<FingerprintPage> readFingerprints(ReadFingerprintsRequest request) {
+        checkFingerprintCall(request.getPartition());
+        checkIndex("first_segment", request.getFirstSegment(), FingerprintSet.SEGMENT_COUNT);
+        return callLeader(request.getPartition(), LeaderMethods.READ_FINGERPRINTS, request);
+    }
+
+    @Override
+    public CompletableFuture<RestoreFingerprintsResponse> restoreFingerprints(RestoreFingerprintsRequest request) {
+        checkFingerprintCall(request.getPartition());
+        Duration elapsed = Duration.ofMillis(Math.max(
+                0, context.controlLoop().getUnixMillis() - request.getPage().getUnixMillis()));
+        if (elapsed.compareTo(deadlines.getFingerprintRetention()) > 0) {
+            return CompletableFuture.completedFuture(
+                    RestoreFingerprintsResponse.newBuilder().setExpired(true).build());
+        }
+        return routeBatch(deadlines.addDeadline(FingerprintRestores.encodeRequest(request, elapsed.toSeconds())))
+                .thenApply(_ -> RestoreFingerprintsResponse.getDefaultInstance());
+    }
+
+    private void checkFingerprintCall(int partition) {
+        // Another node may have learned of the finalization first, so the caller retries.
+        int version = cluster.requireView().getClusterVersion();
+        if (version < FingerprintPages.MIN_CLUSTER_VERSION) {
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    "The cluster has version %d; copying fingerprints requires version %d"
+                            .formatted(version, FingerprintPages.MIN_CLUSTER_VERSION));
+        }
+        checkIndex("partition", partition, partitions.size());
+    }
+
+    private static void checkIndex(String fieldName, int index, int count) {
+        if (Integer.compareUnsigned(index, count) >= 0) {
+            throw ErrorMessages.createInvalidArgument(
+                    fieldName, "is %s; expected 0 to %d".formatted(Integer.toUnsignedString(index), count - 1));
+        }
     }
 
     @Override
@@ -495,6 +542,11 @@ public final class IngestNode implements IngestService {
                 partition.getLoop(),
                 () -> request.hasAtOffset() ? partition.listSourcesAt(request.getAtOffset()) : partition.listSources(),
                 Function.identity());
+    }
+
+    private CompletableFuture<FingerprintPage> readLocalFingerprints(ReadFingerprintsRequest request) {
+        Partition partition = partitions.get(request.getPartition());
+        return callOnLoop(partition.getLoop(), () -> partition.readFingerprints(request), Function.identity());
     }
 
     private CompletableFuture<ReadStateResponse> readLocalState(ReadStateRequest request) {

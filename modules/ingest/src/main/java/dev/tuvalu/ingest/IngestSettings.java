@@ -31,6 +31,7 @@ public record IngestSettings(
     private static final long MAX_SUMMARY_BYTES = 4 << 20;
     private static final int HEAP_PER_WINDOWS = 8;
     private static final int HEAP_PER_SUMMARIES = 16;
+    private static final int HEAP_PER_FINGERPRINT_HISTORIES = 32;
 
     static IngestSettings fromConfig(Config config, Schema schema) {
         int partitionCount = schema.partitionCount();
@@ -54,6 +55,11 @@ public record IngestSettings(
     /** Returns the size of the summaries of a partition's latest entries that are kept for standbys. */
     public long getSummaryBytes() {
         return Math.min(MAX_SUMMARY_BYTES, partitionHeapBytes / HEAP_PER_SUMMARIES);
+    }
+
+    /** Returns the size of a partition's undo log of fingerprints, which takes 16 bytes per batch of the backlog. */
+    public long getFingerprintHistoryBytes() {
+        return partitionHeapBytes / HEAP_PER_FINGERPRINT_HISTORIES;
     }
 
     /** Separate from the record, because the value in effect can change while the node runs. */

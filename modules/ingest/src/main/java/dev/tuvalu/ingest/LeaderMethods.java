@@ -1,5 +1,7 @@
 package dev.tuvalu.ingest;
 
+import dev.tuvalu.api.v1.FingerprintPage;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
@@ -26,6 +28,10 @@ public final class LeaderMethods {
 
     static final RpcMethod<ListPartitionSourcesRequest, SourceList> LIST_SOURCES = new RpcMethod<>(
             "ListPartitionSources", ListPartitionSourcesRequest.parser(), SourceList.parser(), TrafficClass.STREAM);
+
+    /** From cluster version 2. */
+    static final RpcMethod<ReadFingerprintsRequest, FingerprintPage> READ_FINGERPRINTS = new RpcMethod<>(
+            "ReadPartitionFingerprints", ReadFingerprintsRequest.parser(), FingerprintPage.parser(), TrafficClass.BULK);
 
     public static final RpcMethod<ReadStateRequest, ReadStateResponse> READ_STATE = new RpcMethod<>(
             "ReadPartitionState", ReadStateRequest.parser(), ReadStateResponse.parser(), TrafficClass.BULK);

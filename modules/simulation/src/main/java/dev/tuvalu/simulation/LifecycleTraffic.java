@@ -1,6 +1,10 @@
 package dev.tuvalu.simulation;
 
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.FingerprintPages;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsRequest;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
@@ -11,6 +15,7 @@ import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowValuesBuilder;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.proto.Role;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -110,7 +115,30 @@ public final class LifecycleTraffic {
                         - Duration.ofMillis(random.nextInt(500)).toNanos()));
         var _ = cluster.getClient()
                 .createCut(cluster.drawNode(Role.TRAINER), minToken)
-                .thenCompose(cut -> cluster.getClient().listSourcesAt(cluster.drawNode(Role.INGEST), cut.getToken()));
+                .thenCompose(cut -> CompletableFuture.allOf(
+                        cluster.getClient().listSourcesAt(cluster.drawNode(Role.INGEST), cut.getToken()),
+                        copyFingerprints(Token.parse(cut.getToken(), "token"))));
+    }
+
+    /** Reads one partition's fingerprints, and restores an unknown one and a loss that has expired. */
+    private CompletableFuture<?> copyFingerprints(Token cut) {
+        int partition = random.nextInt(cluster.getHistory().getSchema().partitionCount());
+        var read = ReadFingerprintsRequest.newBuilder().setPartition(partition).setAtOffset(cut.getOffset(partition));
+        var record = ByteBuffer.allocate(FingerprintPages.RECORD_BYTES)
+                .putLong(random.nextLong())
+                .putLong(random.nextLong());
+        return cluster.getClient()
+                .readFingerprints(cluster.drawNode(Role.INGEST), read.build())
+                .thenCompose(page -> cluster.getClient()
+                        .restoreFingerprints(
+                                cluster.drawNode(Role.INGEST),
+                                RestoreFingerprintsRequest.newBuilder()
+                                        .setBatchId("restore")
+                                        .setPartition(partition)
+                                        .setPage(page.toBuilder()
+                                                .setRecords(ByteString.copyFrom(record.clear()))
+                                                .setMissingAgeSeconds(Integer.MAX_VALUE))
+                                        .build()));
     }
 
     /** Sends each shard's next operations to a random trainer, so that some arrive repeatedly, out of sequence, or before their restore begins. */

@@ -5,6 +5,8 @@ import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.FingerprintPage;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
@@ -100,6 +102,10 @@ final class Observer {
 
     void observeSourcesAt(String atToken, SourceList sources) {
         checkInvariants(invariant -> invariant.checkSourcesAt(Token.parse(atToken, "at_token"), sources));
+    }
+
+    void observeFingerprints(ReadFingerprintsRequest request, FingerprintPage page) {
+        checkInvariants(invariant -> invariant.checkFingerprints(request, page));
     }
 
     Fingerprint computeFingerprint(DeleteRowsRequest request) {

@@ -9,6 +9,10 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.CreateCutRequest;
 import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.FingerprintPage;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsResponse;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowsRequest;
@@ -126,6 +130,18 @@ public final class SimulatedClient {
                 node,
                 services -> requireNonNull(services.ingest()).listSourcesAt(atToken),
                 (_, sources) -> observer.observeSourcesAt(atToken, sources));
+    }
+
+    public CompletableFuture<FingerprintPage> readFingerprints(SimulatedNode node, ReadFingerprintsRequest request) {
+        return callNode(
+                node,
+                services -> requireNonNull(services.ingest()).readFingerprints(request),
+                (_, page) -> observer.observeFingerprints(request, page));
+    }
+
+    public CompletableFuture<RestoreFingerprintsResponse> restoreFingerprints(
+            SimulatedNode node, RestoreFingerprintsRequest request) {
+        return callNode(node, services -> requireNonNull(services.ingest()).restoreFingerprints(request), (_, _) -> {});
     }
 
     public CompletableFuture<RestoreRowsResponse> restoreRows(SimulatedNode node, RestoreRowsRequest request) {

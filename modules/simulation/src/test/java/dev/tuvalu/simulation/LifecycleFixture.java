@@ -40,7 +40,16 @@ final class LifecycleFixture {
     }
 
     LifecycleFixture(Path directory, ClusterSpec spec) {
-        this.scenario = Scenario.startIdle(spec);
+        this(directory, 1, spec);
+    }
+
+    /** The seed determines the cluster's ID. */
+    LifecycleFixture(Path directory, long seed, ClusterSpec spec) {
+        this(directory, Scenario.startIdle(seed, spec));
+    }
+
+    LifecycleFixture(Path directory, Scenario scenario) {
+        this.scenario = scenario;
         this.directory = directory;
     }
 

@@ -9,7 +9,6 @@ import com.google.common.reflect.Reflection;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.RowOperation;
-import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.simulation.history.RowKey;
@@ -29,7 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore is complete, or visibly incomplete. */
 class RestoreTest {
@@ -344,20 +342,6 @@ class RestoreTest {
         Path snapshot = fixture.takeSnapshot();
 
         assertThatCode(() -> fixture.restoreSnapshot(snapshot)).doesNotThrowAnyException();
-    }
-
-    @Test
-    @ExpectedToFail(value = "A snapshot has no fingerprints", withExceptions = AssertionError.class)
-    void restoredClusterDoesNotTrainARetriedBatchOfItsSnapshot() throws IOException {
-        var source = new LifecycleFixture(directory);
-        SendEventsRequest batch = source.scenario.requests.createBatch(7).build();
-        source.scenario.cluster.awaitResult(source.scenario.traffic.sendBatch(batch), Scenario.TIMEOUT);
-        var target = new LifecycleFixture(directory);
-        target.restoreSnapshot(source.takeSnapshot());
-
-        target.scenario.cluster.awaitResult(target.scenario.traffic.sendBatch(batch), Scenario.TIMEOUT);
-
-        assertThat(target.readRows().values()).extracting(RowValue::eventCount).containsOnly(1L);
     }
 
     private static void trainInBatches(LifecycleFixture fixture, long firstId, long endId) {

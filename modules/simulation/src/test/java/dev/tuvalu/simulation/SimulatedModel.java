@@ -6,7 +6,11 @@ import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Cut;
+import dev.tuvalu.api.v1.FingerprintPage;
 import dev.tuvalu.api.v1.OperationState;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsResponse;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
@@ -44,6 +48,7 @@ final class SimulatedModel implements ClusterModel {
     Consumer<RowOperation> beforeOperation = _ -> {};
 
     Consumer<SnapshotPartRequest> beforeRead = _ -> {};
+    Consumer<ReadFingerprintsRequest> beforeFingerprintRead = _ -> {};
     Predicate<RowOperation> isLost = _ -> false;
     Runnable beforeSourceUpdate = () -> {};
 
@@ -114,13 +119,18 @@ final class SimulatedModel implements ClusterModel {
 
     @Override
     public Optional<SourceList> listSourcesAt(String cutToken) {
-        return retryCall(() -> cluster.getClient()
-                .listSourcesAt(cluster.drawNode(Role.INGEST), cutToken)
-                .thenApply(Optional::of)
-                .exceptionallyCompose(error -> EventLoop.unwrapFailure(error) instanceof TuvaluException failure
-                                && failure.getCode() == ErrorCode.STALE
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : CompletableFuture.failedFuture(error)));
+        return readCutState(() -> cluster.getClient().listSourcesAt(cluster.drawNode(Role.INGEST), cutToken));
+    }
+
+    @Override
+    public synchronized Optional<FingerprintPage> readFingerprints(ReadFingerprintsRequest request) {
+        beforeFingerprintRead.accept(request);
+        return readCutState(() -> cluster.getClient().readFingerprints(cluster.drawNode(Role.INGEST), request));
+    }
+
+    @Override
+    public RestoreFingerprintsResponse restoreFingerprints(RestoreFingerprintsRequest request) {
+        return retryCall(() -> cluster.getClient().restoreFingerprints(cluster.drawNode(Role.INGEST), request));
     }
 
     @Override
@@ -196,6 +206,15 @@ final class SimulatedModel implements ClusterModel {
                     ErrorCode.TOO_LARGE,
                     "%d bytes exceed the limit of %d".formatted(request.getSerializedSize(), maxBytes));
         }
+    }
+
+    private <T> Optional<T> readCutState(Supplier<CompletableFuture<T>> call) {
+        return retryCall(() -> call.get()
+                .thenApply(Optional::of)
+                .exceptionallyCompose(error -> EventLoop.unwrapFailure(error) instanceof TuvaluException failure
+                                && failure.getCode() == ErrorCode.STALE
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(error)));
     }
 
     private <T> T retryCall(Supplier<CompletableFuture<T>> call) {

@@ -2,6 +2,10 @@ package dev.tuvalu.snapshot;
 
 import com.typesafe.config.Config;
 import dev.tuvalu.api.v1.Cut;
+import dev.tuvalu.api.v1.FingerprintPage;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsResponse;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
@@ -39,6 +43,12 @@ public interface ClusterModel {
 
     /** Returns nothing if a partition's leader no longer has the sources of that cut. */
     Optional<SourceList> listSourcesAt(String cutToken);
+
+    /** Returns nothing if the partition's leader no longer has the fingerprints of that offset. Thread-safe. */
+    Optional<FingerprintPage> readFingerprints(ReadFingerprintsRequest request);
+
+    /** Thread-safe. */
+    RestoreFingerprintsResponse restoreFingerprints(RestoreFingerprintsRequest request);
 
     /** Thread-safe. */
     RestoreRowsResponse restoreRows(RestoreRowsRequest request);

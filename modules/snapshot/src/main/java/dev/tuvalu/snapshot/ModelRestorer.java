@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
  *
  * <ol>
  *   <li>begins, which supersedes any incomplete restore, and waits until the verdict says so;
+ *   <li>adds the fingerprints of the snapshot's batches. The rows overwrite any retry that was accepted before that;
  *   <li>sets the dense network, whose embedding seeds must be in effect when concurrent events train restored rows;
  *   <li>replaces every key range, by calls to the shards' owners and without evicting, because an eviction would prefer the restored rows, which are idle, to
  *       those that later ranges delete;
@@ -110,6 +111,7 @@ public final class ModelRestorer {
         }
         try {
             beginRestore();
+            snapshot.getFingerprints().restoreFingerprints(cluster, "restore-" + restoreId);
             setDenseModel(denseOperation);
             Result result = restoreRows();
             setDenseModel(denseOperation);

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A snapshot whose files all have their recorded checksums. */
 public final class Snapshot {
@@ -29,6 +30,7 @@ public final class Snapshot {
     private final Config modelConfig;
     private final DenseModel denseModel;
     private final List<String> shardFiles;
+    private final SnapshotFingerprints fingerprints;
 
     private Snapshot(SnapshotStore store) throws IOException {
         this.files = new SnapshotFiles(store);
@@ -45,6 +47,7 @@ public final class Snapshot {
         this.denseModel = requireNonNull(RowOperation.parseDelimitedFrom(
                         files.readFile(SnapshotFormat.DENSE_FILE).newInput()))
                 .getDenseModel();
+        this.fingerprints = new SnapshotFingerprints(files);
         this.shardFiles = IntStream.range(0, modelConfig.getInt("cluster.shards"))
                 .mapToObj(SnapshotFormat::getShardFile)
                 .toList();
@@ -53,9 +56,11 @@ public final class Snapshot {
     /** Reads every file once. Throws {@link IOException} if the snapshot is incomplete, damaged or of a newer format. */
     public static Snapshot openSnapshot(SnapshotStore store) throws IOException {
         var snapshot = new Snapshot(store);
-        try (var progress = Progress.createLoggedProgress("Verifying", snapshot.shardFiles.size(), " files", 1)) {
-            ShardTasks.runForEachShard(snapshot.shardFiles.size(), ShardTasks.MAX_THREAD_COUNT, shard -> {
-                snapshot.files.streamFile(snapshot.shardFiles.get(shard), _ -> {});
+        List<String> names = Stream.concat(snapshot.shardFiles.stream(), snapshot.fingerprints.listFiles().stream())
+                .toList();
+        try (var progress = Progress.createLoggedProgress("Verifying", names.size(), " files", 1)) {
+            ShardTasks.runForEachShard(names.size(), ShardTasks.MAX_THREAD_COUNT, index -> {
+                snapshot.files.streamFile(names.get(index), _ -> {});
                 progress.addCount(1);
             });
         }
@@ -68,6 +73,10 @@ public final class Snapshot {
 
     Instant getCreationTime() {
         return Instant.parse(manifest.getString("created_at"));
+    }
+
+    SnapshotFingerprints getFingerprints() {
+        return fingerprints;
     }
 
     DeletionSet getDeletions() {

@@ -13,6 +13,8 @@ import com.typesafe.config.ConfigFactory;
  * model.conf     the settings that define the model, as a configuration file
  * shard-N.bin    RowOperation messages, each after its length as a varint, whose ranges cover shard N
  * dense.bin      one such message, with the dense model
+ * fingerprints-P.bin  from cluster version 2: the FingerprintPage messages of partition P, each after its length. The
+ *                manifest then has fingerprint_file_count. Earlier releases ignore both, and can still restore the model.
  * SHA256SUMS     the SHA-256 of each other file, as sha256sum writes it
  * </pre>
  *
@@ -30,6 +32,7 @@ final class SnapshotFormat {
     static final String SOURCES_FILE = "sources.txtpb";
     static final String LATER_SOURCES_FILE = "sources-after.txtpb";
     static final String DENSE_FILE = "dense.bin";
+    static final String FINGERPRINT_FILE_COUNT_KEY = "fingerprint_file_count";
 
     static final String CHECKSUM_SEPARATOR = "  ";
 
@@ -42,5 +45,9 @@ final class SnapshotFormat {
 
     static String getShardFile(int shard) {
         return "shard-%d.bin".formatted(shard);
+    }
+
+    static String getFingerprintFile(int partition) {
+        return "fingerprints-%d.bin".formatted(partition);
     }
 }

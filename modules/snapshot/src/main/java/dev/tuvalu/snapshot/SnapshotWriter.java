@@ -43,7 +43,7 @@ import org.apache.commons.io.function.Uncheck;
  *
  * <ol>
  *   <li>It copies every shard's segments, and from then on its steps, to a {@link ShardSpool}.
- *   <li>It creates a cut, at whose versions those steps end, and reads the sources at the cut's offsets.
+ *   <li>It creates a cut, at whose versions those steps end, and reads the sources and the fingerprints at the cut's offsets.
  *   <li>It applies the steps to the segments, and writes the resulting rows. The snapshot so depends on no format of steps or segments.
  * </ol>
  */
@@ -183,20 +183,29 @@ public final class SnapshotWriter {
         return requireNonNull(spools.get(shard));
     }
 
-    /** A partition's new leader has the sources only from its takeover, which a later barrier covers. */
+    /** A partition's new leader has the sources and fingerprints only from its takeover, which a later barrier covers. */
     private SourcedCut createCut(String firstBarrier) throws IOException {
         String barrier = firstBarrier;
         for (int attempt = 0; attempt < MAX_CUT_ATTEMPTS; attempt++) {
             Cut cut = cluster.createCut(barrier);
             Optional<SourceList> sources = cluster.listSourcesAt(cut.getToken());
-            if (sources.isPresent()) {
+            if (sources.isPresent() && writeFingerprints(cut)) {
                 return new SourcedCut(cut, sources.get());
             }
             barrier = cluster.createBarrier();
         }
         throw new IOException(
-                "The ingest nodes no longer had the sources' offsets of %d cuts in a row. Let the backlog shrink, and run the command again"
+                "The ingest nodes no longer had the sources' offsets or the fingerprints of %d cuts in a row. Let the backlog shrink, and run the command again"
                         .formatted(MAX_CUT_ATTEMPTS));
+    }
+
+    /** Returns false if a leader no longer has the fingerprints of {@code cut}. */
+    private boolean writeFingerprints(Cut cut) throws IOException {
+        if (!SnapshotFingerprints.isSupported(topology)) {
+            return true;
+        }
+        manifest.put(SnapshotFormat.FINGERPRINT_FILE_COUNT_KEY, topology.getPartitionLeadersCount());
+        return SnapshotFingerprints.writeFiles(cluster, Token.parse(cut.getToken(), "token"), this::writeFile);
     }
 
     /** Returns the row count of each sparse shard. */

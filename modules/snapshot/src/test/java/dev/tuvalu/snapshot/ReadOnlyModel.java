@@ -6,6 +6,10 @@ import com.typesafe.config.Config;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.api.v1.DeletionRecord;
+import dev.tuvalu.api.v1.FingerprintPage;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsResponse;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
@@ -129,6 +133,16 @@ record ReadOnlyModel(int shardCount, DeletionRecord deletions, Consumer<Snapshot
         return Optional.of(SourceList.newBuilder()
                 .addSources(Source.newBuilder().setName("a").setOffset(1))
                 .build());
+    }
+
+    @Override
+    public Optional<FingerprintPage> readFingerprints(ReadFingerprintsRequest request) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public RestoreFingerprintsResponse restoreFingerprints(RestoreFingerprintsRequest request) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

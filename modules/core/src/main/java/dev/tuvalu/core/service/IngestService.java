@@ -1,6 +1,10 @@
 package dev.tuvalu.core.service;
 
 import dev.tuvalu.api.v1.DeleteRowsRequest;
+import dev.tuvalu.api.v1.FingerprintPage;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsResponse;
 import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SourceList;
@@ -20,6 +24,16 @@ public interface IngestService {
     /** Returns the sources as the entries that {@code atToken} covers left them. A service without event logs has none. */
     default CompletableFuture<SourceList> listSourcesAt(String atToken) {
         return CompletableFuture.completedFuture(SourceList.getDefaultInstance());
+    }
+
+    /** A service without event logs has no fingerprints. */
+    default CompletableFuture<FingerprintPage> readFingerprints(ReadFingerprintsRequest request) {
+        return CompletableFuture.completedFuture(FingerprintPage.getDefaultInstance());
+    }
+
+    /** Validates the request itself, apart from its {@code batch_id}. */
+    default CompletableFuture<RestoreFingerprintsResponse> restoreFingerprints(RestoreFingerprintsRequest request) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException("The service has no event logs"));
     }
 
     CompletableFuture<TokenResponse> updateSources(UpdateSourcesRequest request);

@@ -59,6 +59,9 @@ public final class GrpcServices {
                         .addMethod(bindMethod(IngestGrpc.getListSourcesMethod(), operations.sources))
                         .addMethod(bindMethod(IngestGrpc.getUpdateSourcesMethod(), operations.sourceUpdate))
                         .addMethod(bindMethod(IngestGrpc.getDeleteRowsMethod(), operations.deletion))
+                        .addMethod(bindMethod(IngestGrpc.getReadFingerprintsMethod(), operations.fingerprints))
+                        .addMethod(
+                                bindMethod(IngestGrpc.getRestoreFingerprintsMethod(), operations.restoredFingerprints))
                         .addMethod(bindMethod(
                                 IngestGrpc.getSendOperationMethod(),
                                 operations.rowOperation,

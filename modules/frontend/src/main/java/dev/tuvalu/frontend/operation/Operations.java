@@ -23,11 +23,15 @@ import dev.tuvalu.api.v1.DrainResponse;
 import dev.tuvalu.api.v1.ExportShardRequest;
 import dev.tuvalu.api.v1.ExportShardResponse;
 import dev.tuvalu.api.v1.FinalizeUpgradeRequest;
+import dev.tuvalu.api.v1.FingerprintPage;
 import dev.tuvalu.api.v1.HealthRequest;
 import dev.tuvalu.api.v1.ListDeletionsRequest;
 import dev.tuvalu.api.v1.ListSourcesRequest;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.api.v1.RemoveNodeRequest;
 import dev.tuvalu.api.v1.RemoveNodeResponse;
+import dev.tuvalu.api.v1.RestoreFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsResponse;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowsRequest;
@@ -73,6 +77,8 @@ public final class Operations {
     public final Operation<SendOperationRequest, TokenResponse> rowOperation;
     public final Operation<ListSourcesRequest, SourceList> sources;
     public final Operation<UpdateSourcesRequest, TokenResponse> sourceUpdate;
+    public final Operation<ReadFingerprintsRequest, FingerprintPage> fingerprints;
+    public final Operation<RestoreFingerprintsRequest, RestoreFingerprintsResponse> restoredFingerprints;
     public final Operation<ScoreRequest, ScoreResponse> score;
     public final Operation<ScoreBatchRequest, ScoreBatchResponse> scoreBatch;
     public final Operation<RowsRequest, RowsResponse> rows;
@@ -172,6 +178,23 @@ public final class Operations {
                     return RequestMemory.estimateOperation(request);
                 },
                 (request, _) -> requireNonNull(services.ingest()).updateSources(request));
+        fingerprints = createDataOperation(
+                "fingerprints",
+                TokenScope.ADMIN,
+                (_, _) -> {
+                    requireService(services.ingest(), "Fingerprint requests", "an ingest node");
+                    return Limits.MAX_OPERATION_BYTES;
+                },
+                (request, _) -> requireNonNull(services.ingest()).readFingerprints(request));
+        restoredFingerprints = createDataOperation(
+                "restore_fingerprints",
+                TokenScope.ADMIN,
+                (request, _) -> {
+                    requireService(services.ingest(), "Fingerprint requests", "an ingest node");
+                    RequestValidator.validateBatchId(request.getBatchId());
+                    return RequestMemory.estimateOperation(request);
+                },
+                (request, _) -> requireNonNull(services.ingest()).restoreFingerprints(request));
         score = createScoringOperation(
                 "score",
                 (request, _) -> {

@@ -10,6 +10,8 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.CreateCutRequest;
 import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.ExportShardRequest;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
+import dev.tuvalu.api.v1.RestoreFingerprintsRequest;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.SendOperationRequest;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
@@ -59,6 +61,8 @@ class TokenScopeTest {
                     fixture.grpc.readSnapshotPart(SnapshotPartRequest.getDefaultInstance()),
                     fixture.grpc.readSnapshotSteps(SnapshotStepsRequest.getDefaultInstance()),
                     fixture.grpc.createCut(CreateCutRequest.getDefaultInstance()),
+                    fixture.grpc.readFingerprints(ReadFingerprintsRequest.getDefaultInstance()),
+                    fixture.grpc.restoreFingerprints(RestoreFingerprintsRequest.getDefaultInstance()),
                     fixture.grpc.restoreRows(RestoreRowsRequest.getDefaultInstance()),
                     fixture.grpc.updateSources(UpdateSourcesRequest.getDefaultInstance()),
                     fixture.grpc.sendOperation(SendOperationRequest.getDefaultInstance()),

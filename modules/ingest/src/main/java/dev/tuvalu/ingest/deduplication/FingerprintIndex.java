@@ -1,13 +1,15 @@
 package dev.tuvalu.ingest.deduplication;
 
+import dev.tuvalu.core.proto.RestoredFingerprints;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.ingest.proto.PartitionHeader.SecondCount;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 
@@ -25,7 +27,7 @@ public final class FingerprintIndex {
     private static final long MILLIS_PER_SECOND = 1000;
 
     private final FingerprintSet set = new FingerprintSet();
-    private final ArrayDeque<SecondCount.Builder> counts = new ArrayDeque<>();
+    private final TreeMap<Integer, Long> countsBySecond = new TreeMap<>();
     private final TreeSet<Integer> uncertainSeconds;
     private final EventLoop loop;
     private final Supplier<Duration> retryHorizon;
@@ -44,8 +46,7 @@ public final class FingerprintIndex {
         this.lostFingerprintsSecond = header.getLostFingerprintsSecond();
         this.uncertainSeconds = new TreeSet<>(header.getUncertainSecondsList());
         for (SecondCount count : header.getCountsList()) {
-            counts.add(count.toBuilder());
-            size += count.getFingerprintCount();
+            addCount(count.getSecond(), count.getFingerprintCount());
         }
     }
 
@@ -91,30 +92,51 @@ public final class FingerprintIndex {
         // A standby's clock can be set back, and a fingerprint must not get a second that has expired.
         latestSecond = Math.max(latestSecond, convertToSecond(getClockMillis()));
         int second = latestSecond;
-        long horizonSeconds = Math.ceilDiv(retryHorizon.get().toMillis(), MILLIS_PER_SECOND);
-        expireBefore((int) Math.max(0, second - horizonSeconds));
+        expireBefore((int) Math.max(0, second - getHorizonSeconds()));
         if (batches.isEmpty()) {
             return;
         }
         for (StoredBatch batch : batches) {
             if (batch.hasFingerprintLossAcceptance()) {
                 lostFingerprintsSecond = 0;
+            } else if (batch.hasRestoredFingerprints()) {
+                addRestoredFingerprints(batch.getRestoredFingerprints());
             }
             set.add(batch.getFingerprintHigh(), batch.getFingerprintLow(), second);
             if (batch.getHasRoutingHashAsFingerprint()) {
                 lastRoutingHashSecond = second;
             }
         }
-        if (counts.isEmpty() || counts.getLast().getSecond() != second) {
-            counts.add(SecondCount.newBuilder().setSecond(second));
-        }
-        counts.getLast().setFingerprintCount(counts.getLast().getFingerprintCount() + batches.size());
-        size += batches.size();
+        addCount(second, batches.size());
+    }
+
+    int getLatestSecond() {
+        return latestSecond;
+    }
+
+    boolean isUncertainSecond(int second) {
+        return uncertainSeconds.contains(second);
+    }
+
+    /** Returns the latest unexpired second whose batches a repair has left uncertain or without fingerprints. */
+    Optional<Integer> findLastIncompleteSecond() {
+        int second = Math.max(lostFingerprintsSecond, uncertainSeconds.isEmpty() ? 0 : uncertainSeconds.last());
+        return set.isExpired(second) ? Optional.empty() : Optional.of(second);
+    }
+
+    /** Returns a lower bound of the age of the batches of {@code second}. */
+    int computeAgeSeconds(int second) {
+        return Math.max(0, latestSecond - second - 1);
+    }
+
+    boolean isExpiredAge(int ageSeconds) {
+        return ageSeconds > getHorizonSeconds();
     }
 
     void writeHeader(PartitionHeader.Builder header) {
         header.setClockMillis(getClockMillis()).setLastRoutingHashSecond(lastRoutingHashSecond);
-        counts.forEach(header::addCounts);
+        countsBySecond.forEach((second, count) ->
+                header.addCounts(SecondCount.newBuilder().setSecond(second).setFingerprintCount(count)));
         header.addAllUncertainSeconds(uncertainSeconds)
                 .setLostFingerprintsSecond(hasLostFingerprints() ? lostFingerprintsSecond : 0);
     }
@@ -128,13 +150,41 @@ public final class FingerprintIndex {
         return (loop.getNanos() - clockOriginNanos) / NANOS_PER_MILLI;
     }
 
+    private void addRestoredFingerprints(RestoredFingerprints restored) {
+        FingerprintRecords.visitRecords(restored.getRecords(), (high, low, ageSeconds) -> {
+            int second = convertAgeToSecond(ageSeconds);
+            while (uncertainSeconds.contains(second)) {
+                second++;
+            }
+            set.add(high, low, Math.max(second, set.getSecond(high, low)));
+            addCount(second, 1);
+        });
+        if (restored.hasMissingAgeSeconds() && !isExpiredAge(restored.getMissingAgeSeconds())) {
+            lostFingerprintsSecond =
+                    Math.max(lostFingerprintsSecond, convertAgeToSecond(restored.getMissingAgeSeconds()));
+        }
+    }
+
+    private int convertAgeToSecond(int ageSeconds) {
+        return Math.max(convertToSecond(0), latestSecond - ageSeconds);
+    }
+
+    private void addCount(int second, long count) {
+        countsBySecond.merge(second, count, Long::sum);
+        size += count;
+    }
+
+    private long getHorizonSeconds() {
+        return Math.ceilDiv(retryHorizon.get().toMillis(), MILLIS_PER_SECOND);
+    }
+
     private void expireBefore(int second) {
         set.expireBefore(second);
         while (!uncertainSeconds.isEmpty() && uncertainSeconds.first() < second) {
             uncertainSeconds.removeFirst();
         }
-        while (!counts.isEmpty() && counts.getFirst().getSecond() < second) {
-            size -= counts.removeFirst().getFingerprintCount();
+        while (!countsBySecond.isEmpty() && countsBySecond.firstKey() < second) {
+            size -= countsBySecond.pollFirstEntry().getValue();
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.tuvalu.ingest.deduplication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tuvalu.api.FingerprintPages;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ import java.util.Arrays;
  */
 public final class FingerprintSet {
     public static final int SEGMENT_COUNT = 256;
-    static final int RECORD_BYTES = 2 * Long.BYTES + Integer.BYTES;
+    static final int RECORD_BYTES = FingerprintPages.RECORD_BYTES;
 
     private static final int EMPTY_SLOT = 0;
     private static final int MIN_SLOT_COUNT = 8;
@@ -59,6 +60,7 @@ public final class FingerprintSet {
 
     private final Segment[] segments = new Segment[SEGMENT_COUNT];
     private int oldestSecond = EMPTY_SLOT + 1;
+    private int lastLoadedSecond;
 
     FingerprintSet() {
         Arrays.setAll(segments, _ -> new Segment(0));
@@ -108,11 +110,15 @@ public final class FingerprintSet {
      */
     public void loadSegment(int index, ByteString encoded) {
         var segment = new Segment(encoded.size() / RECORD_BYTES);
-        ByteBuffer records = encoded.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-        while (records.hasRemaining()) {
-            segment.put(records.getLong(), records.getLong(), records.getInt());
-        }
+        FingerprintRecords.visitRecords(encoded, (high, low, second) -> {
+            segment.put(high, low, second);
+            lastLoadedSecond = Math.max(lastLoadedSecond, second);
+        });
         segments[index] = segment;
+    }
+
+    int getLastLoadedSecond() {
+        return lastLoadedSecond;
     }
 
     /** Uses the low half, because the high half of a routing hash is not uniform within one partition. */

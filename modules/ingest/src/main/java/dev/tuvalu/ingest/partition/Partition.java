@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tuvalu.api.Backoff;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.FingerprintPage;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.core.cluster.Cluster;
 import dev.tuvalu.core.proto.EventMessage;
@@ -181,6 +183,18 @@ public final class Partition {
                 .mapValue(
                         currentLeader.readHead(true),
                         _ -> currentLeader.getSourceHistory().listSourcesAt(offset)));
+    }
+
+    /** Committed entries never change, so a deposed leader's page is valid too. */
+    public CompletableFuture<FingerprintPage> readFingerprints(ReadFingerprintsRequest request) {
+        return callLeader(currentLeader -> new LoopFutures(loop)
+                .mapValue(
+                        CompletableFuture.completedFuture(request),
+                        _ -> currentLeader
+                                .getFingerprintHistory()
+                                .readPage(request.getAtOffset(), request.getFirstSegment())
+                                .setUnixMillis(loop.getUnixMillis())
+                                .build()));
     }
 
     /** Accepts a worker's stream, also while recovering. Thread-safe. */

@@ -13,6 +13,8 @@ import dev.tuvalu.core.storage.EventEntryCodec;
 import dev.tuvalu.ingest.BatchEncoder;
 import dev.tuvalu.ingest.clock.LeaderClock;
 import dev.tuvalu.ingest.deduplication.FingerprintCheckpointer;
+import dev.tuvalu.ingest.deduplication.FingerprintHistory;
+import dev.tuvalu.ingest.deduplication.FingerprintRestores;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
 import dev.tuvalu.ingest.source.SourceFences;
@@ -62,6 +64,7 @@ public final class PartitionLeader {
     private final PartitionBudgets budgets;
     private final SourceFences fences;
     private final SourceHistory sourceHistory;
+    private final FingerprintHistory fingerprintHistory;
     private final FingerprintCheckpointer checkpointer;
     private final DeletionCompleter deletionCompleter;
     private final EventServer eventServer;
@@ -96,6 +99,11 @@ public final class PartitionLeader {
         this.fences = new SourceFences(state.getEndOffset(), context.schema());
         this.sourceHistory = new SourceHistory(
                 state.sources(), state.getEndOffset(), context.settings().maxPartitionBacklogBytes(), scope.getNanos());
+        this.fingerprintHistory = new FingerprintHistory(
+                state.fingerprints(),
+                state.getEndOffset(),
+                context.settings().getFingerprintHistoryBytes(),
+                scope.getNanos());
         this.duplicates = new DuplicateDetector(state, uncommitted);
         this.budgets = new PartitionBudgets(context, state, uncommitted);
         this.checkpointer = new FingerprintCheckpointer(context, scope, state, recovered.checkpointOffset());
@@ -126,6 +134,10 @@ public final class PartitionLeader {
 
     SourceHistory getSourceHistory() {
         return sourceHistory;
+    }
+
+    FingerprintHistory getFingerprintHistory() {
+        return fingerprintHistory;
     }
 
     /** Returns an exclusive offset that covers the batch, or its original, once that is committed. */
@@ -229,7 +241,12 @@ public final class PartitionLeader {
     }
 
     private CompletableFuture<AppendBatchResponse> queueBatch(AppendBatchRequest request) {
-        StoredBatch batch = state.deletions().applyAnnouncement(request.getBatch());
+        StoredBatch batch = request.getBatch().hasRestoredFingerprints()
+                ? FingerprintRestores.selectNewFingerprints(
+                        request.getBatch(),
+                        state.fingerprints(),
+                        context.settings().getMaxFingerprints(1))
+                : state.deletions().applyAnnouncement(request.getBatch());
         long nowNanos = scope.getNanos();
         CompletableFuture<AppendBatchResponse> response = uncommitted.addBatch(batch, nowNanos);
         if (request.hasFence()) {
@@ -243,6 +260,7 @@ public final class PartitionLeader {
 
     private void sendHeartbeats() {
         sourceHistory.dropTrainedChanges(state.backlog().getTrainedOffset(), scope.getNanos());
+        fingerprintHistory.dropTrainedChanges(state.backlog().getTrainedOffset(), scope.getNanos());
         fences.dropOldFences(scope.getNanos());
         Duration interval = context.heartbeatInterval().get();
         long nowNanos = scope.getNanos();
@@ -336,6 +354,7 @@ public final class PartitionLeader {
         flushQueue();
         sourceHistory.recordEntry(batches);
         state.applyEntry(entry, timedBatches);
+        fingerprintHistory.recordEntry(batches);
         eventServer.recordCommit();
         long nowNanos = scope.getNanos();
         for (StoredBatch batch : batches) {

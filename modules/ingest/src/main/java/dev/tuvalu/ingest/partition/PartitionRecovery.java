@@ -12,6 +12,7 @@ import dev.tuvalu.ingest.proto.PartitionHeader;
 import dev.tuvalu.log.CheckpointReader;
 import dev.tuvalu.log.EntryWindow;
 import dev.tuvalu.log.LogWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,8 +26,12 @@ import java.util.function.Consumer;
  */
 final class PartitionRecovery {
     private static final int READ_BYTES = 4 << 20;
-    private static final PartitionHeader INITIAL_HEADER =
-            PartitionHeader.newBuilder().setExhaustiveSources(true).build();
+
+    /** The clock leaves room for the seconds of restored fingerprints, which are older than the partition. */
+    private static final PartitionHeader INITIAL_HEADER = PartitionHeader.newBuilder()
+            .setClockMillis(Duration.ofDays(1).toMillis())
+            .setExhaustiveSources(true)
+            .build();
 
     record Result(LogWriter writer, CommittedState state, long checkpointOffset) {}
 

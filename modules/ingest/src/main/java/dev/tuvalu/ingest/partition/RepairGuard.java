@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** Refuses the batches that a repaired partition could apply twice, or acknowledge without applying them. */
 public final class RepairGuard {
     public static final String LOST_FINGERPRINTS_MESSAGE =
-            "Batches are refused for ingest.retry_horizon after \"tuvalu recover\", because fingerprints are lost and a retry"
+            "Batches are refused for ingest.retry_horizon after \"tuvalu recover\" or a restore, because fingerprints are lost and a retry"
                     + " would take effect twice. Once no client retries a batch from before the loss, run: tuvalu sources --remove '"
                     + SourceNames.LOST_FINGERPRINTS_MARKER + "'";
 

@@ -12,6 +12,7 @@ import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceRange;
 import dev.tuvalu.core.proto.SourceUpdate;
 import dev.tuvalu.core.proto.StoredBatch;
+import dev.tuvalu.ingest.partition.UndoLog;
 import dev.tuvalu.ingest.proto.PartitionHeader;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +48,7 @@ final class SourceHistoryTest {
 
     @Test
     void keepsAChangeForTheRetentionAfterItIsTrained() {
-        long retentionNanos = SourceHistory.TRAINED_RETENTION.toNanos();
+        long retentionNanos = UndoLog.TRAINED_RETENTION.toNanos();
         commitEntry(List.of(createBatch("a", 1, ByteString.EMPTY)));
         history.dropTrainedChanges(START_OFFSET, retentionNanos);
         history.dropTrainedChanges(START_OFFSET + 1, 2 * retentionNanos);

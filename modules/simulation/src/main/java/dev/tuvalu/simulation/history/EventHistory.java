@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Every entry that the event logs have committed, truncated ones included, and when clients saw acknowledgements. */
 public final class EventHistory {
@@ -38,6 +39,10 @@ public final class EventHistory {
     /** Returns the first committed copy of a batch. */
     public Optional<CommittedBatch> findBatch(Fingerprint fingerprint) {
         return Optional.ofNullable(batches.get(fingerprint));
+    }
+
+    public Stream<CommittedBatch> streamBatches(int partition) {
+        return entriesByPartition.get(partition).stream().flatMap(List::stream);
     }
 
     public void recordAcknowledgement(Fingerprint fingerprint, long nanos) {

@@ -2,11 +2,17 @@ package dev.tuvalu.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Cut;
+import dev.tuvalu.api.v1.FingerprintPage;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.shard.LogPosition;
 import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.simulation.history.ShardHistory;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -35,5 +41,32 @@ record AlignedCut(History history) implements Invariant {
                     token,
                     minToken);
         }
+    }
+
+    /** The fingerprints at an offset are those of the earlier batches. */
+    @Override
+    public void checkFingerprints(ReadFingerprintsRequest request, FingerprintPage page) {
+        var listed = new HashSet<Fingerprint>();
+        ByteBuffer records = page.getRecords().asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        for (; records.hasRemaining(); records.getInt()) {
+            listed.add(new Fingerprint(records.getLong(), records.getLong()));
+        }
+        boolean isComplete = request.getFirstSegment() == 0
+                && page.getNextSegment() == 0
+                && history.getNanos()
+                        < history.getConfig()
+                                .getDuration("ingest.retry_horizon")
+                                .toNanos();
+        history.getEvents()
+                .streamBatches(request.getPartition())
+                .filter(batch -> !batch.hasSource() && batch.events().getSize() > 0)
+                .forEach(batch -> verify(
+                        listed.contains(batch.fingerprint())
+                                ? batch.endOffset() <= request.getAtOffset()
+                                : batch.endOffset() > request.getAtOffset() || !isComplete,
+                        "The fingerprints of partition=%s at offset=%s are wrong for a batch with endOffset=%s",
+                        request.getPartition(),
+                        request.getAtOffset(),
+                        batch.endOffset()));
     }
 }

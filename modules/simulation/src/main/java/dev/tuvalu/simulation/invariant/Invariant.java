@@ -3,6 +3,8 @@ package dev.tuvalu.simulation.invariant;
 import dev.tuvalu.api.Fingerprint;
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.Cut;
+import dev.tuvalu.api.v1.FingerprintPage;
+import dev.tuvalu.api.v1.ReadFingerprintsRequest;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
@@ -61,6 +63,8 @@ public interface Invariant {
     default void checkCut(Token minToken, Cut cut) {}
 
     default void checkSourcesAt(Token token, SourceList sources) {}
+
+    default void checkFingerprints(ReadFingerprintsRequest request, FingerprintPage page) {}
 
     default void checkSourceOffset(long requestNanos, String name, long offset) {}
 
