@@ -15,6 +15,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Rolling upgrades](rolling-upgrades.md)
 - [Probes, planned stops and the verdict of a layout](planned-stops.md)
 - [Counting complete copies](complete-copies.md)
+- [One repairer for the ledgers](one-repairer.md)
 - [Torn writes, copied disks and real losses](recovery.md)
 - [Full disks](full-disk.md)
 - [A failed write ends the node's run](failed-writes.md)

@@ -10,3 +10,5 @@ writer then stops, and its successor cannot create a ledger.
 **Cost.** With fewer writable machines no copy is rebuilt, even where a read-only node and a spare one would have allowed it.
 
 **Test.** `StorageMonitorIT.openLedgerContinuesOnTwoNodesBeyondTheRepairDelay`.
+
+That fix [failed during a long repair](fence-during-a-long-repair.md), and auto-recovery was removed.

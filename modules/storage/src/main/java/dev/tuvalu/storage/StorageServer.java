@@ -58,7 +58,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A storage node: a bookie with auto-recovery, in this process. It waits for ZooKeeper, checks its disk ({@link
+ * A storage node: a bookie and its repairs, in this process. It waits for ZooKeeper, checks its disk ({@link
  * BookieDisk}), and then listens. A later failure ends or {@linkplain ProcessRestart restarts} the process.
  *
  * <p>The JVM needs {@code -Xmx256m}, and {@code -XX:MaxDirectMemorySize} of {@code storage.write_cache} plus 640 MiB.
@@ -252,6 +252,7 @@ public final class StorageServer implements AutoCloseable {
         });
         var startedMaintenance = new BookieMaintenance(
                 configuration,
+                settings.repairDelay(),
                 bookKeeper,
                 registry.getZooKeeper(),
                 bookie,

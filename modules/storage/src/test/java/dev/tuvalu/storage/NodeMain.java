@@ -1,11 +1,14 @@
 package dev.tuvalu.storage;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import dev.tuvalu.log.OrphanLedgerDetector;
 import dev.tuvalu.storage.common.PeriodicTask;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -16,6 +19,11 @@ final class NodeMain {
     static final String PROBE_SUCCESS_LINE = "/readyz succeeds";
     static final String PROBE_FAILURE_PREFIX = "/readyz fails: ";
     static final String ROLLOVER_KEY = "test.rollover_interval";
+
+    /** While this file exists in a storage node's data directory, an audit that has a finding blocks. */
+    static final String BLOCK_AUDIT_FILE = "block-audit";
+
+    static final String AUDIT_BLOCKED_LINE = "the audit is blocked";
 
     private NodeMain() {}
 
@@ -30,7 +38,10 @@ final class NodeMain {
             StorageServer server = StorageServer.start(
                     config,
                     config.hasPath(ROLLOVER_KEY) ? config.getDuration(ROLLOVER_KEY) : Duration.ofMinutes(5),
-                    OrphanLedgerDetector::selectOrphans);
+                    (path, stored, ledgers) -> {
+                        waitWhileAuditIsBlocked(Path.of(config.getString("node.data_directory"), BLOCK_AUDIT_FILE));
+                        return OrphanLedgerDetector.selectOrphans(path, stored, ledgers);
+                    });
             Runtime.getRuntime().addShutdownHook(new Thread(server::close));
             readiness = server.getReadiness();
             var printedReason = new AtomicReference<String>();
@@ -44,5 +55,14 @@ final class NodeMain {
         var _ = readiness.thenRun(() -> System.out.println(READY_LINE));
         var _ = System.in.readAllBytes();
         Runtime.getRuntime().halt(0);
+    }
+
+    private static void waitWhileAuditIsBlocked(Path file) {
+        if (Files.exists(file)) {
+            System.out.println(AUDIT_BLOCKED_LINE);
+        }
+        while (Files.exists(file)) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+        }
     }
 }

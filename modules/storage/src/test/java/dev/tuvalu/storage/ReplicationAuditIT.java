@@ -12,7 +12,6 @@ import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
 import dev.tuvalu.storage.disk.VersionFile;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,11 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplicationAuditIT extends StorageNodeFixture {
     ReplicationAuditIT() {
         super(/* repairDelay= */ "1h");
-    }
-
-    @BeforeEach
-    void disableAutoRecovery() throws Exception {
-        cluster.setAutoRecoveryEnabled(false);
     }
 
     @Test
@@ -144,27 +138,17 @@ class ReplicationAuditIT extends StorageNodeFixture {
         killAndReadEntries(ensemble.subList(1, 3), writer, 200);
     }
 
-    /** Auto-recovery keeps the mark of an open ledger for the whole {@code storage.repair_delay}. */
     @Test
-    void statusIsHealthyOnceTheMissingNodeOfAMarkedLedgerHasReturned() throws Exception {
+    void statusIsHealthyOnceTheMissingNodesOfAnOpenLedgerHaveReturned() throws Exception {
         LedgerWriter writer = createLedger(ledgers, 100);
         List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
-        for (NodeProcess node : cluster.getStorageNodes()) {
-            node.stop();
-        }
-        cluster.setAutoRecoveryEnabled(true);
-        // The new auditor marks the ledger at once.
-        for (NodeProcess node : cluster.getStorageNodes()) {
-            if (node != ensemble.getFirst()) {
-                node.start();
-            }
-        }
+        ensemble.get(0).stop();
+        ensemble.get(1).stop();
         waitUntil(() -> {
             StorageStatus status = ledgers.getStatus();
             assertThat(status.getNodesList())
                     .extracting(StorageStatus.Node::getState)
-                    .containsExactlyInAnyOrder("writable", "writable", "writable", "missing");
-            assertThat(cluster.isLedgerLockedForRepair(writer.getLedgerId())).isTrue();
+                    .containsExactlyInAnyOrder("writable", "writable", "missing", "missing");
             assertThat(status.getUnderReplicatedLedgerCount()).isOne();
         });
 
@@ -172,6 +156,28 @@ class ReplicationAuditIT extends StorageNodeFixture {
         waitUntilReplicated(ledgers);
 
         killAndReadEntries(ensemble.subList(1, 3), writer, 100);
+    }
+
+    @Test
+    void lastRunningCopyIsDuplicatedBeforeTheRepairDelay() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 100);
+        writer.close().join();
+        List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
+        NodeProcess spare = findSpareNode(ensemble);
+        spare.stop();
+
+        try {
+            // The delay exceeds the timeout of the wait below.
+            spare.start("storage.repair_delay = 125s");
+            ensemble.get(0).stop();
+            ensemble.get(1).stop();
+            waitUntil(
+                    () -> assertThat(cluster.readEnsemble(writer.getLedgerId())).contains(spare));
+
+            killAndReadEntries(ensemble, writer, 100);
+        } finally {
+            spare.kill();
+        }
     }
 
     @Test

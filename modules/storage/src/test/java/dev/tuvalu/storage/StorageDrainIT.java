@@ -92,7 +92,6 @@ class StorageDrainIT {
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         try (var cluster = new TestCluster(directory, 1, 5, "storage.repair_delay = 1h")) {
             LedgerWriter writer = createLedger(cluster.startAll().connect().ledgers(), 20);
-            cluster.setAutoRecoveryEnabled(false);
             writer.close().join();
             List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
             HostAndPort drained = getAddress(ensemble.getFirst());

@@ -23,7 +23,7 @@ class StorageMonitorIT extends StorageNodeFixture {
     void openLedgerContinuesOnTwoNodesBeyondTheRepairDelay() throws Exception {
         LedgerWriter writer = createLedger(ledgers, 10);
         List<NodeProcess> remaining = cluster.readEnsemble(writer.getLedgerId()).subList(0, 2);
-        // Auto-recovery starts with a node's first full round of maintenance.
+        // The repair starts with a node's first full round of maintenance.
         Thread.sleep(BookieMaintenance.INTERVAL);
         for (NodeProcess node : cluster.getStorageNodes()) {
             if (!remaining.contains(node)) {

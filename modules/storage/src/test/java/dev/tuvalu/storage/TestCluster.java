@@ -198,17 +198,6 @@ final class TestCluster implements AutoCloseable {
         return client;
     }
 
-    /** A new auditor ignores {@code storage.repair_delay}, so a long delay does not keep auto-recovery from acting. */
-    void setAutoRecoveryEnabled(boolean isEnabled) throws Exception {
-        try (var marks = getInspector().getLedgerManagerFactory().newLedgerUnderreplicationManager()) {
-            if (isEnabled && !marks.isLedgerReplicationEnabled()) {
-                marks.enableLedgerReplication();
-            } else if (!isEnabled && marks.isLedgerReplicationEnabled()) {
-                marks.disableLedgerReplication();
-            }
-        }
-    }
-
     /** Leaves an entry on three bookies that neither the metadata nor the ID generator knows, as a rollback does. */
     void createForgottenLedger(long ledgerId) throws Exception {
         BookKeeper client = getInspector();
@@ -216,12 +205,6 @@ final class TestCluster implements AutoCloseable {
                         client.createLedgerAdv(ledgerId, 3, 3, 3, BookKeeper.DigestType.CRC32C, new byte[0], Map.of())))
                 .addEntry(0, TestLedgers.createEntry(0).toByteArray());
         client.deleteLedger(ledgerId);
-    }
-
-    boolean isLedgerLockedForRepair(long ledgerId) throws Exception {
-        try (var marks = getInspector().getLedgerManagerFactory().newLedgerUnderreplicationManager()) {
-            return marks.isLedgerBeingReplicated(ledgerId);
-        }
     }
 
     List<BookieId> readEnsembleIds(long ledgerId) throws Exception {

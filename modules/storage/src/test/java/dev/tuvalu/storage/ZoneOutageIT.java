@@ -82,7 +82,6 @@ class ZoneOutageIT extends ZoneFixture {
     @Test
     void recoveryAfterAPowerLossCopiesTheTailOutOfTheOnlyZoneThatHasIt() throws Exception {
         startCluster("1h", "a", "a", "b");
-        cluster.setAutoRecoveryEnabled(false);
         LedgerWriter writer = createLedger(ledgers, 100);
         for (NodeProcess node : cluster.getStorageNodes()) {
             node.kill();

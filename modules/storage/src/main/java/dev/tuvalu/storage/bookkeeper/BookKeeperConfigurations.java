@@ -70,7 +70,7 @@ public final class BookKeeperConfigurations {
         return client;
     }
 
-    /** The result includes the client's settings, which the bookie's auto-recovery uses. */
+    /** The result includes the client's settings, which the bookie's repairs use. */
     public static ServerConfiguration createBookieConfiguration(StorageSettings storage, ServerSettings server)
             throws IOException {
         ServerConfiguration bookie = new ServerConfiguration(createClientConfiguration(storage));
@@ -82,7 +82,7 @@ public final class BookKeeperConfigurations {
         configureListener(bookie, server);
         configureFiles(bookie, server);
         configureDiskLimits(bookie, server);
-        configureRepair(bookie, server);
+        bookie.setReplicationRateByBytes(COPY_BYTES_PER_SECOND);
         configureBookieSecurity(bookie, storage);
         return bookie;
     }
@@ -165,19 +165,6 @@ public final class BookKeeperConfigurations {
 
     private static float clampThreshold(double usedFraction) {
         return Math.clamp((float) usedFraction, Float.MIN_NORMAL, Math.nextDown(1f));
-    }
-
-    private static void configureRepair(ServerConfiguration bookie, ServerSettings server) {
-        bookie.setLostBookieRecoveryDelay((int) server.repairDelay().toSeconds());
-        // A writer has this long to leave a degraded ledger before auto-recovery fences it.
-        bookie.setOpenLedgerRereplicationGracePeriod(
-                Long.toString(server.repairDelay().toMillis()));
-        bookie.setAuditorPeriodicBookieCheckInterval(60);
-        // This check fences an open ledger whose third copy lags, and CopyRepair finds every gap that it would.
-        bookie.setAuditorPeriodicCheckInterval(0);
-        bookie.setReplicationRateByBytes(COPY_BYTES_PER_SECOND);
-        bookie.setRwRereplicateBackoffMs(1_000);
-        bookie.setLockReleaseOfFailedLedgerGracePeriod("15000");
     }
 
     private static void configureClientSecurity(ClientConfiguration client, StorageSettings settings) {

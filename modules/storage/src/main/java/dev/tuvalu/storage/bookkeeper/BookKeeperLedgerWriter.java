@@ -82,7 +82,9 @@ final class BookKeeperLedgerWriter implements LedgerStore.LedgerWriter {
             nextHealthCheckNanos = nowNanos + HEALTH_CHECK_INTERVAL_NANOS;
             List<BookieId> ensemble = getEnsemble();
             int ackQuorum = handle.getLedgerMetadata().getAckQuorumSize();
-            degraded = health.isDegraded(ensemble, ackQuorum, createdAtNanos)
+            // The copies of an earlier ensemble are rebuilt only once the ledger is closed.
+            degraded = handle.getLedgerMetadata().getAllEnsembles().size() > 1
+                    || health.isDegraded(ensemble, ackQuorum, createdAtNanos)
                     || placement.needsMoreZones(ensemble, ackQuorum);
         }
         return degraded;

@@ -8,11 +8,12 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.net.BookieId;
-import org.apache.bookkeeper.replication.AutoRecoveryMain;
 import org.apache.zookeeper.ZooKeeper;
-import org.jspecify.annotations.Nullable;
 
-/** The background work that keeps three copies of every entry. Confined to the thread of one {@code PeriodicTask}. */
+/**
+ * The background work that keeps three copies of every entry. BookKeeper's auto-recovery is not used, because it fences
+ * open ledgers whose writers cannot create others. Confined to the thread of one {@code PeriodicTask}.
+ */
 public final class BookieMaintenance {
     public static final Duration INTERVAL = Duration.ofSeconds(5);
 
@@ -23,7 +24,6 @@ public final class BookieMaintenance {
     /** For this long after a registration, the audit is repeated at every poll until it finds nothing. */
     private static final Duration QUICK_AUDIT_PERIOD = Duration.ofSeconds(20);
 
-    private final ServerConfiguration configuration;
     private final Bookie bookie;
     private final BookKeeperConnection bookKeeper;
     private final StorageMembership membership;
@@ -33,17 +33,15 @@ public final class BookieMaintenance {
     /** The first delay leaves the processors to the other nodes of a cluster that is starting. */
     private final Stopwatch sinceFullRound = Stopwatch.createStarted();
 
-    private @Nullable AutoRecoveryMain autoRecovery;
-
     public BookieMaintenance(
             ServerConfiguration configuration,
+            Duration repairDelay,
             BookKeeperConnection bookKeeper,
             ZooKeeper zooKeeper,
             Bookie bookie,
             StorageMembership membership,
             String cluster,
             OrphanSelector orphanSelector) {
-        this.configuration = bookKeeper.placement().shareZones(configuration);
         this.bookie = bookie;
         this.bookKeeper = bookKeeper;
         this.membership = membership;
@@ -56,7 +54,6 @@ public final class BookieMaintenance {
                 membership,
                 /* usesBundledBookies= */ true,
                 StorageStatus::getDefaultInstance);
-        Duration repairDelay = Duration.ofMillis(configuration.getOpenLedgerRereplicationGracePeriod());
         var placementRepair = new PlacementRepair(
                 bookKeeper.client().getLedgerManager(),
                 ledgers,
@@ -82,25 +79,8 @@ public final class BookieMaintenance {
     /** Must be called every {@link #POLL_INTERVAL}. */
     public void runMaintenance() throws Exception {
         bookKeeper.reloadZones(membership);
-        // Auto-recovery fences the open ledgers of a missing node, although their writers could not create others.
-        boolean canPlaceLedger = bookKeeper.placement().canPlaceLedger();
-        if (!canPlaceLedger && autoRecovery != null) {
-            // The worker fences, so it stops first. The auditor can take 30 s, for which no audit may wait.
-            AutoRecoveryMain stopped = autoRecovery;
-            Thread.ofPlatform().name("auto-recovery-stop").daemon().start(() -> {
-                stopped.getReplicationWorker().shutdown();
-                stopped.shutdown();
-            });
-            autoRecovery = null;
-        }
         if (sinceFullRound.elapsed().compareTo(INTERVAL) >= 0) {
             try {
-                // Auto-recovery stops when its session expires. As a component of the bookie, it would stop the bookie
-                // too.
-                if (canPlaceLedger && (autoRecovery == null || !autoRecovery.isAutoRecoveryRunning())) {
-                    autoRecovery = new AutoRecoveryMain(configuration);
-                    autoRecovery.start();
-                }
                 audit.auditLedgers(!bookie.isReadOnly(), /* verifiesEntries= */ true);
             } finally {
                 sinceFullRound.reset().start();

@@ -30,8 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fetches the entries that this bookie lacks or has corrupt. Writers continue on two copies and never resend, and
- * BookKeeper's auto-recovery only replaces bookies that stay away.
+ * Fetches the entries that this bookie lacks or has corrupt. Writers continue on two copies and never resend.
  *
  * <p>Each closed ledger is checked once per process against the local index, which costs no reads of entries. Its
  * entries are read as well if a read of one has failed, and at a limited rate after a start or the discovery of

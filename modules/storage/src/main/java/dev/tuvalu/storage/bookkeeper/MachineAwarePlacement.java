@@ -1,7 +1,5 @@
 package dev.tuvalu.storage.bookkeeper;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -22,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,7 +29,6 @@ import org.apache.bookkeeper.client.DefaultBookieAddressResolver;
 import org.apache.bookkeeper.client.DistributionSchedule.WriteSet;
 import org.apache.bookkeeper.client.EnsemblePlacementPolicy;
 import org.apache.bookkeeper.conf.ClientConfiguration;
-import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.feature.FeatureProvider;
 import org.apache.bookkeeper.net.BookieId;
@@ -52,9 +48,6 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     private static final String MACHINE_PROPERTY = "tuvalu.machine";
     private static final String PROTOCOL_PROPERTY = "tuvalu.protocol";
 
-    /** A key of the client's configuration, whose value is another instance's {@link #zones}. */
-    private static final String SHARED_ZONES_KEY = "tuvaluSharedZones";
-
     /** Keeps the last known machine of a bookie whose registration cannot be read. */
     private final Map<BookieId, String> machines = new ConcurrentHashMap<>();
 
@@ -64,7 +57,7 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     private volatile Set<BookieId> readOnlyBookies = Set.of();
     private volatile Set<BookieId> suspectedBookies = Set.of();
     private volatile Set<BookieId> failedBookies = Set.of();
-    private volatile AtomicReference<StorageZones> zones = new AtomicReference<>(StorageZones.NONE);
+    private volatile StorageZones zones = StorageZones.NONE;
 
     /** The latest result of {@link #chooseAckQuorum}, which is too slow for every append. */
     private volatile int lowestAckQuorum = LedgerStore.COPY_COUNT;
@@ -122,20 +115,13 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     }
 
     void setZones(StorageZones latest) {
-        zones.set(latest);
-    }
-
-    /** Returns a copy of {@code configuration} whose clients follow the zones of this placement. */
-    ServerConfiguration shareZones(ServerConfiguration configuration) {
-        var shared = new ServerConfiguration(configuration);
-        shared.setProperty(SHARED_ZONES_KEY, zones);
-        return shared;
+        zones = latest;
     }
 
     /** Returns whether one zone can acknowledge the ledger's entries, or a new ledger would span more zones. */
     boolean needsMoreZones(List<BookieId> ensemble, int ackQuorum) {
         return lowestAckQuorum < ackQuorum
-                || !getZones().listZonesWithQuorum(ensemble, ackQuorum).isEmpty();
+                || !zones.listZonesWithQuorum(ensemble, ackQuorum).isEmpty();
     }
 
     public Set<BookieId> getWritableBookies() {
@@ -152,7 +138,7 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     }
 
     OptionalInt chooseAckQuorumWithout(Set<BookieId> excluded) {
-        StorageZones current = getZones();
+        StorageZones current = zones;
         return LedgerPlacement.chooseAckQuorum(
                 Lists.transform(listCandidates(current, excluded), bookie -> getLocation(current, bookie)));
     }
@@ -189,7 +175,7 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     public PlacementResult<List<BookieId>> newEnsemble(
             int ensembleSize, int writeQuorum, int ackQuorum, Map<String, byte[]> metadata, Set<BookieId> excluded)
             throws BKNotEnoughBookiesException {
-        StorageZones current = getZones();
+        StorageZones current = zones;
         List<BookieId> chosen = LedgerPlacement.selectNodes(
                 listCandidates(current, excluded), bookie -> getLocation(current, bookie), ackQuorum);
         if (chosen.size() != ensembleSize) {
@@ -215,7 +201,7 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     /** Prefers a zone that the rest of {@code ensemble} lacks. */
     BookieId chooseReplacement(List<BookieId> ensemble, BookieId replaced, Set<BookieId> excluded, int ackQuorum)
             throws BKNotEnoughBookiesException {
-        StorageZones current = getZones();
+        StorageZones current = zones;
         // When BookKeeper replaces several members, the targets that it has already chosen are only in excluded.
         List<Location> retained = Stream.concat(
                         ensemble.stream(), excluded.stream().filter(writableBookies::contains))
@@ -254,7 +240,6 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // Only shareZones sets the key.
     public EnsemblePlacementPolicy initialize(
             ClientConfiguration configuration,
             Optional<DNSToSwitchMapping> dnsResolver,
@@ -264,9 +249,6 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
             BookieAddressResolver addressResolver) {
         if (addressResolver instanceof DefaultBookieAddressResolver resolver) {
             readRegistration = resolver.getRegistrationClient()::getBookieServiceInfo;
-        }
-        if (configuration.getProperty(SHARED_ZONES_KEY) instanceof AtomicReference<?> shared) {
-            zones = (AtomicReference<StorageZones>) shared;
         }
         return this;
     }
@@ -279,10 +261,6 @@ public final class MachineAwarePlacement implements EnsemblePlacementPolicy {
 
     private int computeSuspicion(BookieId bookie) {
         return failedBookies.contains(bookie) ? 2 : suspectedBookies.contains(bookie) ? 1 : 0;
-    }
-
-    private StorageZones getZones() {
-        return requireNonNull(zones.get());
     }
 
     private Location getLocation(StorageZones current, BookieId bookie) {

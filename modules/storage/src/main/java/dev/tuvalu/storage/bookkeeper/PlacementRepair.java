@@ -106,7 +106,7 @@ final class PlacementRepair {
         return true;
     }
 
-    /** The write is conditional, so it cannot combine with the change of a drain or of auto-recovery. */
+    /** The write is conditional, so it cannot combine with the change of a drain or of another bookie. */
     private void relocateCopy(long ledgerId, long firstEntryId, StorageTopology topology) throws Exception {
         Versioned<LedgerMetadata> stored = await(ledgerManager.readLedgerMetadata(ledgerId));
         LedgerMetadata metadata = stored.getValue();

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplicationAudit {
     /** A writer closes its ledger after two acknowledgements, so the third copy of the last entries may be in flight. */
     private static final Duration IN_FLIGHT_DELAY = Duration.ofSeconds(1);
+
+    /** By default, the shortened delay ends at the next audit. */
+    private static final int LAST_COPY_DELAY_DIVISOR = 10;
 
     private static final String INCOMPLETE_REASON =
             "This storage node has yet to check its copies, or to fetch the entries that it lacks";
@@ -132,7 +136,7 @@ final class ReplicationAudit {
         }
         placement.retainLedgers(findings.misplaced());
         for (LedgerMetadata metadata : findings.misplaced()) {
-            StorageTopology repairTopology = ledgerCopies.getRepairTopology(metadata.getLedgerId());
+            StorageTopology repairTopology = getRepairTopology(ledgerCopies, metadata);
             if (placement.isTarget(metadata, repairTopology)) {
                 if (!readTopology().equals(topology)) {
                     return;
@@ -171,18 +175,20 @@ final class ReplicationAudit {
         }
         stableLedgerIds.retainAll(ledgerIds);
         stableLedgerIds.removeAll(copies.getCorruptLedgerIds());
-        boolean isAutoRecoveryStopped = !bookKeeper.placement().canPlaceLedger();
+        // Without a spare bookie, no relocation follows the repair delay, so an absent copy counts at once.
+        boolean lacksBookies = !bookKeeper.placement().canPlaceLedger();
         var findings =
                 new Findings(startGeneration, ledgerCopies, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (LedgerMetadata metadata :
                 bookKeeper.readExistingMetadata(List.copyOf(Sets.difference(ledgerIds, stableLedgerIds)))) {
             var ensembles = metadata.getAllEnsembles().values();
             int ackQuorum = metadata.getAckQuorumSize();
-            StorageTopology repairTopology = ledgerCopies.getRepairTopology(metadata.getLedgerId());
+            StorageTopology repairTopology = getRepairTopology(ledgerCopies, metadata);
             boolean isMisplaced = !ledgerCopies.findExposedZones(metadata).isEmpty()
                     || ensembles.stream()
                             .anyMatch(ensemble -> repairTopology.isMisplaced(ensemble, ackQuorum)
-                                    || (isAutoRecoveryStopped
+                                    || repairTopology.hasLostCopy(ensemble)
+                                    || (lacksBookies
                                             && !topology.machines().keySet().containsAll(ensemble)));
             if (isMisplaced) {
                 findings.misplaced().add(metadata);
@@ -200,6 +206,24 @@ final class ReplicationAudit {
         }
         sinceInspection.reset().start();
         return findings;
+    }
+
+    /** A ledger with one running copy waits for its absent bookies only for a fraction of {@code repairDelay}. */
+    private StorageTopology getRepairTopology(LedgerCopies ledgerCopies, LedgerMetadata metadata) {
+        StorageTopology topology = ledgerCopies.getRepairTopology(metadata.getLedgerId());
+        Duration delay = repairDelay.dividedBy(LAST_COPY_DELAY_DIVISOR);
+        return topology.addDeparting(metadata.getAllEnsembles().values().stream()
+                .filter(ensemble -> ensemble.stream()
+                                .filter(topology.machines()::containsKey)
+                                .count()
+                        == 1)
+                .flatMap(List::stream)
+                .filter(bookie -> absenceTimers
+                                .getOrDefault(bookie, Stopwatch.createUnstarted())
+                                .elapsed()
+                                .compareTo(delay)
+                        > 0)
+                .collect(Collectors.toSet()));
     }
 
     private StorageTopology readTopology() throws Exception {

@@ -151,8 +151,7 @@ public final class StorageMonitor implements AutoCloseable {
         long readAtNanos = System.nanoTime();
         List<StorageMember> members = membership.listMembers();
         placement.setZones(StorageZones.fromMembers(members));
-        boolean needsMarks = !usesBundledBookies
-                || !members.stream().allMatch(member -> registered.contains(BookieId.parse(member.getBookieId())));
+        boolean needsMarks = !usesBundledBookies && members.isEmpty();
         metadata = new Metadata(
                 registered,
                 members,
@@ -186,19 +185,15 @@ public final class StorageMonitor implements AutoCloseable {
         }
     }
 
-    /**
-     * The nodes' audits and BookKeeper's marks overlap, so the largest count is a lower bound. The marks count only for
-     * nodes that cannot audit, because an open ledger's mark outlasts its node's return by {@code storage.repair_delay}.
-     */
+    /** The nodes' audits overlap, so the largest count is a lower bound. External bookies have BookKeeper's marks instead. */
     private StorageStatus.Builder describeReplication(Metadata latest, Set<BookieId> registered) {
-        long ledgerCount = usesBundledBookies ? 0 : latest.markCount();
+        long ledgerCount = latest.markCount();
         long unavailableCount = 0;
         List<String> unauditedNames = new ArrayList<>();
         Set<String> exposedZones = new TreeSet<>();
         for (StorageMember member : latest.members()) {
             BookieId bookie = BookieId.parse(member.getBookieId());
             if (!registered.contains(bookie)) {
-                ledgerCount = Math.max(ledgerCount, latest.markCount());
                 continue;
             }
             ledgerCount = Math.max(ledgerCount, member.getUnderReplicatedLedgerCount());

@@ -98,6 +98,11 @@ record StorageTopology(
                                 || !listTargets(ensemble, index, ackQuorum).isEmpty());
     }
 
+    /** Returns whether a copy needs a rebuild, even if no bookie can take it. */
+    boolean hasLostCopy(List<BookieId> ensemble) {
+        return ensemble.stream().anyMatch(this::isLost);
+    }
+
     /** Returns the zones that have all running bookies of an ensemble, or could commit the ledger's next entry alone. */
     Set<String> findExposedZones(LedgerMetadata metadata) {
         Set<String> exposed = new HashSet<>();
@@ -149,19 +154,28 @@ record StorageTopology(
                 return inUnusedZones;
             }
         }
-        // BookKeeper's repair keeps the rule of an open ledger, so it finds no target once a whole zone is gone. A
-        // closed
-        // ledger acknowledges nothing, and needs only running copies in two zones.
-        if (departing.contains(bookie)
-                && listCandidates(ensemble, index, ackQuorum).isEmpty()) {
-            return listCandidates(ensemble, index, COPY_COUNT).stream()
-                    .filter(candidate -> ensemble.stream()
-                            .anyMatch(other -> !other.equals(bookie)
-                                    && machines.containsKey(other)
-                                    && !zones.getZone(other).equals(zones.getZone(candidate))))
-                    .toList();
+        boolean isLost = isLost(bookie);
+        if (!isLost && !departing.contains(bookie)) {
+            return List.of();
         }
-        return List.of();
+        List<BookieId> candidates = listCandidates(ensemble, index, ackQuorum);
+        if (!candidates.isEmpty()) {
+            // A drain moves the copies of a running bookie itself.
+            return isLost ? candidates : List.of();
+        }
+        // The rule of an open ledger leaves no target once a whole zone is gone. A closed ledger acknowledges nothing,
+        // and needs only running copies in two zones.
+        return listCandidates(ensemble, index, COPY_COUNT).stream()
+                .filter(candidate -> ensemble.stream()
+                        .anyMatch(other -> !other.equals(bookie)
+                                && machines.containsKey(other)
+                                && !zones.getZone(other).equals(zones.getZone(candidate))))
+                .toList();
+    }
+
+    /** Returns whether the bookie is absent, and its return is not expected. */
+    private boolean isLost(BookieId bookie) {
+        return !machines.containsKey(bookie) && (departing.contains(bookie) || !members.contains(bookie));
     }
 
     private List<BookieId> listCandidates(List<BookieId> ensemble, int index, int ackQuorum) {

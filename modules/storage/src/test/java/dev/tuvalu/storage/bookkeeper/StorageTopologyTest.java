@@ -40,10 +40,22 @@ class StorageTopologyTest {
     }
 
     @Test
-    void leavesTheCopyOfAMissingMemberToAutoRecovery() {
+    void relocatesTheCopyOfAMissingMemberOnlyAfterTheRepairDelay() {
         assertThat(topology.isMisplaced(List.of(A1, MISSING, B), 2)).isFalse();
         assertThat(topology.planRelocation(1, List.of(A1, MISSING, B), 2)).isEmpty();
         assertThat(topology.addDeparting(Set.of(MISSING)).planRelocation(1, List.of(A1, MISSING, B), 2))
+                .contains(new Relocation(1, C));
+    }
+
+    @Test
+    void relocatesTheCopyOfABookieThatIsNoMember() {
+        assertThat(topology.planRelocation(1, List.of(A1, BookieId.parse("unknown"), B), 2))
+                .contains(new Relocation(1, C));
+    }
+
+    @Test
+    void leavesTheCopyOfARunningMemberToItsDrain() {
+        assertThat(topology.addDeparting(Set.of(B)).planRelocation(1, List.of(A1, B, MISSING), 2))
                 .isEmpty();
     }
 }
