@@ -69,6 +69,11 @@ final class AppendPipeline {
         return nextOffset;
     }
 
+    /** Returns the offset after the last acknowledged entry. Valid only before a failure. */
+    long getAcknowledgedEnd() {
+        return nextOffset - sent.size() - awaitingSwitch.size();
+    }
+
     boolean isFailed() {
         return failure != null;
     }

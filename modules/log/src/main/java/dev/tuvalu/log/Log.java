@@ -181,7 +181,9 @@ public final class Log {
                 .build();
         return futures.mapValue(cell.compareAndSet(claimed.version(), metadata), stored -> {
             reader.cacheList(metadata, LedgerLists.getRecordedEnd(metadata));
-            return new LogWriter(cell, ledgers, settings, stored, ledger);
+            var writer = new LogWriter(cell, ledgers, settings, stored, ledger);
+            reader.setWriter(writer);
+            return writer;
         });
     }
 }

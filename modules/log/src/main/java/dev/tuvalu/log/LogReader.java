@@ -27,7 +27,7 @@ final class LogReader {
 
     private static final int MAX_ROLLOVER_RETRIES = 20;
 
-    private record ListSnapshot(LogMetadata metadata, long committedEnd) {}
+    record ListSnapshot(LogMetadata metadata, long committedEnd) {}
 
     private record EntryRange(long ledgerId, long firstEntry, int entryCount) {}
 
@@ -35,6 +35,7 @@ final class LogReader {
     private final LedgerStore ledgers;
     private final LoopFutures futures;
     private ListSnapshot cached = new ListSnapshot(LogMetadata.getDefaultInstance(), 0);
+    private @Nullable LogWriter writer;
 
     LogReader(MetadataCell<LogMetadata> cell, LedgerStore ledgers) {
         this.cell = cell;
@@ -47,6 +48,11 @@ final class LogReader {
         cached = new ListSnapshot(metadata, committedEnd);
     }
 
+    /** The entries that {@code latest} has acknowledged are then located without the metadata store. */
+    void setWriter(LogWriter latest) {
+        writer = latest;
+    }
+
     CompletableFuture<List<ByteString>> readEntries(long fromOffset, long committedEnd, int maxBytes) {
         checkArgument(
                 0 <= fromOffset && fromOffset < committedEnd,
@@ -54,6 +60,10 @@ final class LogReader {
                 fromOffset,
                 committedEnd);
         EntryRange range = findCachedRange(fromOffset, committedEnd);
+        if (range == null && writer != null) {
+            cached = writer.describeAcknowledged().orElse(cached);
+            range = findCachedRange(fromOffset, committedEnd);
+        }
         var located = range == null
                 ? fetchRange(fromOffset, committedEnd, MAX_ROLLOVER_RETRIES)
                 : CompletableFuture.completedFuture(range);

@@ -13,6 +13,7 @@ import dev.tuvalu.log.proto.LogLedger;
 import dev.tuvalu.log.proto.LogMetadata;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -124,6 +125,34 @@ public final class LogWriter {
     /** Fails every pending and later append. The next takeover recovers the open ledger. */
     public void close() {
         pipeline.failAppends("it was closed", null);
+    }
+
+    /** Returns the ledgers of the acknowledged entries, also in the middle of a rollover, or empty after a failure. */
+    Optional<LogReader.ListSnapshot> describeAcknowledged() {
+        if (pipeline.isFailed()) {
+            return Optional.empty();
+        }
+        OpenLedger ledger = pipeline.getLedger();
+        LogMetadata metadata = stored.value();
+        int lastIndex = metadata.getLedgersCount() - 1;
+        if (metadata.getLedgers(lastIndex).getLedgerId() != ledger.getLedgerId()) {
+            metadata = metadata.toBuilder().removeLedgers(lastIndex--).build();
+        }
+        metadata = LedgerLists.replaceLedger(metadata, lastIndex, ledger.describeAs(LogLedger.State.OPEN));
+        int firstOpenIndex = LedgerLists.findFirstOpen(metadata);
+        if (firstOpenIndex < lastIndex) {
+            // The previous ledger's length is final, but not yet recorded.
+            LogLedger previous = metadata.getLedgers(firstOpenIndex);
+            long unrecordedCount = pipeline.getAcknowledgedEnd() - LedgerLists.getRecordedEnd(metadata);
+            metadata = LedgerLists.replaceLedger(
+                    metadata,
+                    firstOpenIndex,
+                    previous.toBuilder()
+                            .setState(LogLedger.State.CLOSED)
+                            .setEntryCount(previous.getEntryCount() + unrecordedCount)
+                            .build());
+        }
+        return Optional.of(new LogReader.ListSnapshot(metadata, pipeline.getAcknowledgedEnd()));
     }
 
     private void startMaintenance() {

@@ -11,6 +11,7 @@ import dev.tuvalu.log.LogFixture.Node;
 import dev.tuvalu.log.proto.LogLedger;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -231,6 +232,18 @@ final class LogSafetyTest {
         fixture.simulator.schedule(Duration.ofMillis(100), releaseClose);
 
         assertThat(fixture.readNumbers(second.log(), 13, 15)).containsExactly(13L, 14L);
+    }
+
+    @Test
+    void writerReadsBothLedgersOfARolloverThatLacksTheMetadataStore() {
+        var _ = first.storage().holdResponse("close");
+        fixture.appendEntries(writer, 15);
+        assertThat(listOpenLedgerIds()).hasSize(2);
+        fixture.simulator.getMetadataStore().getConditions().setUnavailable(true);
+        fixture.appendEntries(writer, 5);
+
+        assertThat(fixture.readNumbers(first.log(), 0, 20))
+                .isEqualTo(LongStream.range(0, 20).boxed().toList());
     }
 
     private void takeOverAndForgetFence() {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LogTest {
     private final LogFixture fixture = new LogFixture();
@@ -136,9 +135,6 @@ final class LogTest {
 
     /** An ingest leader reads its log for a worker that has left the window of recent entries. */
     @Test
-    @ExpectedToFail(
-            value = "A read of entries that were appended since the takeover needs the metadata store",
-            withExceptions = AssertionError.class)
     void writerReadsItsOwnEntriesWhileTheMetadataStoreIsUnavailable() {
         fixture.simulator.getMetadataStore().getConditions().setUnavailable(true);
         fixture.appendEntries(writer, 1);
