@@ -11,6 +11,6 @@ Locking the logs earlier is impossible, because the lock needs the quorum whose 
 
 **Cost.** One more round trip to two of three bookies for each new ledger, so for each takeover, rollover and checkpoint.
 
-**Not covered.** With over three storage nodes, the old entries can be on the new ledger's slowest bookie alone, for which the check [waits only briefly](ledger-id-check-without-responses.md).
+**Remainder, [fixed later](ledger-id-on-the-slowest-node.md).** With over three storage nodes, the old entries can be on the new ledger's slowest bookie alone, for which the check [waits only briefly](ledger-id-check-without-responses.md).
 
 **Test.** `StoreContractIT.newLedgerNeverHasTheEntriesOfAForgottenOne`.

@@ -4,6 +4,7 @@ import static dev.tuvalu.storage.TestCluster.HOST;
 import static dev.tuvalu.storage.TestCluster.waitUntil;
 import static dev.tuvalu.storage.TestLedgers.LABEL;
 import static dev.tuvalu.storage.TestLedgers.appendEntries;
+import static dev.tuvalu.storage.TestLedgers.assertHasEntries;
 import static dev.tuvalu.storage.TestLedgers.assertRecoversEntries;
 import static dev.tuvalu.storage.TestLedgers.createEntry;
 import static dev.tuvalu.storage.TestLedgers.createLedger;
@@ -31,9 +32,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import javax.security.auth.login.Configuration;
 import org.apache.bookkeeper.auth.AuthCallbacks.GenericCallback;
 import org.apache.bookkeeper.auth.AuthProviderFactoryFactory;
@@ -42,7 +46,9 @@ import org.apache.bookkeeper.auth.BookieAuthProvider;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.SortedLedgerStorage;
 import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
+import org.apache.bookkeeper.client.DefaultEnsemblePlacementPolicy;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieConnectionPeer;
 import org.apache.bookkeeper.server.EmbeddedServer;
@@ -57,13 +63,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stock bookies, and a stock ZooKeeper server, in the test's process. Neither authenticates its clients. */
 class ExternalServicesIT {
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private Class<?> storageClass = SortedLedgerStorage.class;
     private long maxBatchReadBytes = 1;
+    private int bookieCount = LedgerStore.COPY_COUNT;
+    private ServerCnxnFactory zooKeeperListener;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -121,9 +128,6 @@ class ExternalServicesIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "BookKeeper's client has one timeout for every read, whatever the entry's size",
-            withExceptions = AssertionError.class)
     void entryThatTakesOverFiveSecondsIsRead() throws Exception {
         String zooKeeper = startZooKeeper();
         TestCluster cluster = createCluster("storage.zookeeper_servers = [\"" + zooKeeper + "\"]");
@@ -133,7 +137,63 @@ class ExternalServicesIT {
         LedgerStore ledgers = cluster.connect().ledgers();
         LedgerWriter writer = createLedger(ledgers, 1);
 
-        assertThat(ledgers.read(writer.getLedgerId(), 0, 1, 1 << 20)).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(ledgers.read(writer.getLedgerId(), 0, 1, 1 << 20))
+                .succeedsWithin(Duration.ofMinutes(1))
+                .isEqualTo(List.of(createEntry(0)));
+    }
+
+    /** A storage node that is slow only for stored entries responds last, and is not suspected. */
+    @Test
+    void newLedgerAfterAMetadataOutageNeverHasTheEntriesOfItsSlowestBookie() throws Exception {
+        String zooKeeper = startZooKeeper();
+        TestCluster cluster = createCluster("storage.zookeeper_servers = [\"" + zooKeeper + "\"]");
+        storageClass = SlowDiskStorage.class;
+        bookieCount = LedgerStore.COPY_COUNT + 1;
+        startBookies(cluster, zooKeeper);
+        LedgerStore ledgers = cluster.connect().ledgers();
+        long latestId = createLedger(ledgers, 1).getLedgerId();
+        BookKeeper client = cluster.connectBookKeeper(DefaultEnsemblePlacementPolicy.class);
+        List<Long> forgottenIds =
+                LongStream.rangeClosed(latestId + 1, latestId + 10).boxed().toList();
+        for (long ledgerId : forgottenIds) {
+            // Every new ensemble has at least one of these two bookies, and half of them have only one.
+            client.createLedgerAdv(ledgerId, 2, 2, 2, BookKeeper.DigestType.CRC32C, new byte[0], Map.of())
+                    .addEntry(0, createEntry(0).toByteArray());
+            client.deleteLedger(ledgerId);
+        }
+
+        int port = zooKeeperListener.getLocalPort();
+        zooKeeperListener.shutdown();
+        Thread.sleep(Duration.ofSeconds(3));
+        startZooKeeper(port);
+
+        assertThat(createLedger(ledgers, 0).getLedgerId()).isGreaterThan(forgottenIds.getLast());
+    }
+
+    @Test
+    void readsCreatedAndRecoveredLedgersWithoutZooKeeper() throws Exception {
+        String zooKeeper = startZooKeeper();
+        TestCluster cluster = createCluster("storage.zookeeper_servers = [\"" + zooKeeper + "\"]");
+        startBookies(cluster, zooKeeper);
+        LedgerStore ledgers = cluster.connect().ledgers();
+        long recoveredId = createLedger(cluster.connect().ledgers(), 10).getLedgerId();
+        ledgers.recover(recoveredId).join();
+        LedgerWriter closed = createLedger(ledgers, 10);
+        closed.close().join();
+        LedgerWriter open = createLedger(ledgers, 5);
+
+        int port = zooKeeperListener.getLocalPort();
+        zooKeeperListener.shutdown();
+        try {
+            appendEntries(open, 5, 10);
+            for (long ledgerId : List.of(recoveredId, closed.getLedgerId(), open.getLedgerId())) {
+                assertHasEntries(ledgers, ledgerId, 10);
+            }
+            appendEntries(open, 10, 15);
+        } finally {
+            // A bookie's shutdown waits for ZooKeeper.
+            startZooKeeper(port);
+        }
     }
 
     /** The client reads as it does from Tuvalu's own storage nodes, which a test cannot slow down in proportion to a read's size. */
@@ -219,14 +279,19 @@ class ExternalServicesIT {
     }
 
     private String startZooKeeper() throws Exception {
-        var listener = ServerCnxnFactory.createFactory(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0);
-        resources.push(listener::shutdown);
-        listener.startup(new ZooKeeperServer(directory.toFile(), directory.toFile(), 1_000));
-        return HOST + ":" + listener.getLocalPort();
+        resources.push(() -> zooKeeperListener.shutdown());
+        return startZooKeeper(/* port= */ 0);
+    }
+
+    private String startZooKeeper(int port) throws Exception {
+        zooKeeperListener =
+                ServerCnxnFactory.createFactory(new InetSocketAddress(InetAddress.ofLiteral(HOST), port), 0);
+        zooKeeperListener.startup(new ZooKeeperServer(directory.toFile(), directory.toFile(), 1_000));
+        return HOST + ":" + zooKeeperListener.getLocalPort();
     }
 
     private void startBookies(TestCluster cluster, String zooKeeper) throws Exception {
-        for (int index = 0; index < LedgerStore.COPY_COUNT; index++) {
+        for (int index = 0; index < bookieCount; index++) {
             String[] directories = {directory.resolve("bookie-" + index).toString()};
             var configuration = new ServerConfiguration();
             configuration
@@ -260,6 +325,16 @@ class ExternalServicesIT {
         public ByteBuf getEntry(long ledgerId, long entryId) throws IOException, BookieException {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(35));
             return super.getEntry(ledgerId, entryId);
+        }
+    }
+
+    /** Delays only the reads that find an entry. BookKeeper instantiates it by reflection. */
+    public static final class SlowDiskStorage extends SortedLedgerStorage {
+        @Override
+        public ByteBuf getEntry(long ledgerId, long entryId) throws IOException, BookieException {
+            ByteBuf entry = super.getEntry(ledgerId, entryId);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+            return entry;
         }
     }
 

@@ -41,4 +41,31 @@ class FailoverZooKeeperIT {
             }
         }
     }
+
+    @Test
+    void sessionOnASlowServerIsKeptWhileTheOthersRefuse(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws Exception {
+        try (var cluster = new TestCluster(directory, 1, 0)) {
+            cluster.startAll().connect().metadata().readLinearizable("/any").get();
+            String coordinators = "cluster.coordinators = [\"%1$s:%2$d\", \"%1$s:%3$d\", \"%1$s:%4$d\"]"
+                    .formatted(
+                            TestCluster.HOST,
+                            cluster.getCoordinators().getFirst().getPort(),
+                            cluster.getSparePort(),
+                            cluster.getSparePort() + 4);
+            StorageSettings settings = StorageSettings.fromConfig(cluster.getConfig(coordinators));
+            try (var zooKeeper = FailoverZooKeeper.open(settings)) {
+                zooKeeper.setSlowServers(settings.zooKeeperServers().subList(0, 1));
+
+                // A pause of this process may still cost one session.
+                TestCluster.waitUntil(() -> {
+                    assertThat(zooKeeper.findServer()).isPresent();
+                    long sessionId = zooKeeper.getSessionId();
+                    Thread.sleep(Duration.ofSeconds(3));
+                    assertThat(zooKeeper.findServer()).isPresent();
+                    assertThat(zooKeeper.getSessionId()).isEqualTo(sessionId);
+                });
+            }
+        }
+    }
 }

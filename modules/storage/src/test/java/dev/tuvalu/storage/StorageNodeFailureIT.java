@@ -45,6 +45,19 @@ class StorageNodeFailureIT extends StorageNodeFixture {
     }
 
     @Test
+    void readFromPausedNodesFailsWithoutTheAdviceToRecover() throws Exception {
+        LedgerWriter writer = createLedger(ledgers, 10);
+        assertHasEntries(ledgers, writer.getLedgerId(), 10);
+        for (NodeProcess node : cluster.readEnsemble(writer.getLedgerId())) {
+            node.pause();
+        }
+
+        assertThatThrownBy(() -> ledgers.read(writer.getLedgerId(), 0, 1, 1).join())
+                .hasMessageContaining("Cannot read entry 0")
+                .hasMessageNotContaining("tuvalu recover");
+    }
+
+    @Test
     void pausedNodeHoldsABoundedSendQueue() throws Exception {
         LedgerWriter writer = createLedger(ledgers, 1);
         cluster.readEnsemble(writer.getLedgerId()).getFirst().pause();
@@ -174,7 +187,7 @@ class StorageNodeFailureIT extends StorageNodeFixture {
         moved.kill();
     }
 
-    /** Keeps auto-recovery from moving a ledger's copies while its nodes restart. */
+    /** Keeps the repair from moving a ledger's copies while its nodes restart. */
     private void killSpareNodes(List<NodeProcess> ensemble) throws InterruptedException {
         for (NodeProcess node : cluster.getStorageNodes()) {
             if (!ensemble.contains(node)) {

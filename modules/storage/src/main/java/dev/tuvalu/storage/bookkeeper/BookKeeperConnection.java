@@ -29,7 +29,10 @@ import org.apache.zookeeper.ZooKeeper;
 
 /** A BookKeeper client with its placement policy and health monitor. Its methods block. */
 public record BookKeeperConnection(
-        BookKeeper client, MachineAwarePlacement placement, BookieHealthMonitor health, boolean supportsBatchReads) {
+        BookKeeper client,
+        MachineAwarePlacement placement,
+        BookieHealthMonitor health,
+        ClientConfiguration configuration) {
     /** Well below the requests that a ZooKeeper server accepts before it stops reading from all of its clients. */
     static final int MAX_CONCURRENT_READS = 256;
 
@@ -44,10 +47,11 @@ public record BookKeeperConnection(
         var placement = (MachineAwarePlacement) client.getClientCtx().getPlacementPolicy();
         BookieClient bookieClient = client.getClientCtx().getBookieClient();
         return new BookKeeperConnection(
-                client,
-                placement,
-                new BookieHealthMonitor(bookieClient, placement, latencies),
-                configuration.getUseV2WireProtocol());
+                client, placement, new BookieHealthMonitor(bookieClient, placement, latencies), configuration);
+    }
+
+    boolean supportsBatchReads() {
+        return configuration.getUseV2WireProtocol();
     }
 
     List<Long> listLedgerIds() throws Exception {

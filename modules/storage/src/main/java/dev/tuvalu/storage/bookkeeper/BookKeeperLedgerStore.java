@@ -2,9 +2,6 @@ package dev.tuvalu.storage.bookkeeper;
 
 import static dev.tuvalu.storage.common.BlockingCalls.await;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.RemovalListener;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Backoff;
@@ -15,6 +12,7 @@ import dev.tuvalu.core.storage.LedgerPlacement;
 import dev.tuvalu.core.storage.LedgerStore;
 import dev.tuvalu.storage.bookkeeper.LedgerProbe.EntryState;
 import dev.tuvalu.storage.common.BlockingCalls;
+import dev.tuvalu.storage.zookeeper.FailoverZooKeeper;
 import dev.tuvalu.storage.zookeeper.ZooKeeperMetadataStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +26,6 @@ import org.apache.bookkeeper.client.LedgerHandle;
 import org.apache.bookkeeper.client.api.DigestType;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.OpenBuilder;
-import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.zookeeper.ZooKeeper;
 
 /** Ledgers in BookKeeper: every entry is sent to three bookies, and is committed once the quorum of {@link LedgerPlacement} has fsynced it. */
@@ -47,11 +44,11 @@ public final class BookKeeperLedgerStore implements LedgerStore {
     private final StorageMembership membership;
     private final boolean usesBundledBookies;
     private final Supplier<StorageStatus> status;
-    /** Each handle follows its ledger's metadata, so it finds the copies that move. */
-    private final Cache<Long, ReadHandle> readHandles = CacheBuilder.newBuilder()
-            .expireAfterWrite(Duration.ofSeconds(30))
-            .removalListener((RemovalListener<Long, ReadHandle>) removal -> releaseHandle(removal.getValue()))
-            .build();
+    private final ReadHandles readHandles;
+    private final SlowEntryReader slowEntryReader = new SlowEntryReader();
+
+    /** {@code entries} is empty if the request for the first one has timed out. */
+    private record ReadResult(List<ByteString> entries, LedgerMetadata metadata) {}
 
     private interface Operation<T> {
         T run(BookKeeperConnection bookKeeper) throws Exception;
@@ -70,6 +67,7 @@ public final class BookKeeperLedgerStore implements LedgerStore {
         this.connection = connection;
         this.zooKeeper = zooKeeper;
         this.cluster = cluster;
+        this.readHandles = new ReadHandles(() -> zooKeeper.getState().isConnected());
     }
 
     @Override
@@ -89,26 +87,39 @@ public final class BookKeeperLedgerStore implements LedgerStore {
                     .execute());
             bookKeeper.reloadBookieAddresses();
             checkIdIsUnused(bookKeeper, handle);
+            readHandles.recordHandle(handle);
             return new BookKeeperLedgerWriter(handle, bookKeeper);
         });
     }
 
     /** Metadata that was rolled back repeats ledger IDs until the bookies have noticed, and the ledger would have another's entries. */
-    private static void checkIdIsUnused(BookKeeperConnection bookKeeper, LedgerHandle handle) throws Exception {
+    private void checkIdIsUnused(BookKeeperConnection bookKeeper, LedgerHandle handle) throws Exception {
         LedgerMetadata metadata = handle.getLedgerMetadata();
+        // With further bookies, a single one of this ensemble can have the entries. Waiting for each would delay every
+        // failover beside a paused bookie, and a rollback always follows an outage.
+        boolean needsEveryResponse = zooKeeper instanceof FailoverZooKeeper failover
+                && failover.hasRecentOutage()
+                && Math.max(
+                                membership.listMembers().size(),
+                                bookKeeper.placement().getRegisteredBookies().size())
+                        > COPY_COUNT;
+        int quorumSize = needsEveryResponse ? COPY_COUNT : metadata.getAckQuorumSize();
         // A registered bookie has the timeout of an append, so the probe refuses no ensemble that could store the
         // ledger.
         EntryState state = new LedgerProbe(
                         bookKeeper, metadata, Set.copyOf(metadata.getEnsembleAt(0)), /* fences= */ false)
-                .findAnyEntry();
+                .findAnyEntry(quorumSize);
         if (state == EntryState.ABSENT) {
             return;
         }
         var _ = handle.closeAsync();
         if (state == EntryState.UNREACHABLE) {
-            throw new EnsembleUnreachableException(
-                    "Cannot create ledger %d: fewer than %d of its storage nodes %s have responded"
-                            .formatted(handle.getId(), metadata.getAckQuorumSize(), metadata.getEnsembleAt(0)));
+            String message = "Cannot create ledger %d: fewer than %d of its storage nodes %s have responded"
+                    .formatted(handle.getId(), quorumSize, metadata.getEnsembleAt(0));
+            // One silent bookie is no evidence against this writer's links.
+            throw needsEveryResponse
+                    ? new TuvaluException(ErrorCode.UNAVAILABLE, message)
+                    : new EnsembleUnreachableException(message);
         }
         throw new TuvaluException(
                 ErrorCode.UNAVAILABLE,
@@ -121,7 +132,7 @@ public final class BookKeeperLedgerStore implements LedgerStore {
         return startOperation("recover ledger " + ledgerId, bookKeeper -> {
             // A recovery can change the ensemble.
             bookKeeper.reloadZones(membership);
-            ReadHandle handle;
+            LedgerHandle handle;
             try {
                 handle = openLedger(bookKeeper, ledgerId, /* fence= */ true);
             } catch (BKException.BKLedgerRecoveryException
@@ -136,7 +147,8 @@ public final class BookKeeperLedgerStore implements LedgerStore {
                         "Cannot recover ledger %d: %s. %s".formatted(ledgerId, e.getMessage(), RECOVERY_ADVICE),
                         e);
             }
-            releaseHandle(handle);
+            readHandles.recordHandle(handle);
+            ReadHandles.releaseHandle(handle);
             // When recoveries race, only the metadata tells which result was committed.
             return handle.getLedgerMetadata().getLastEntryId() + 1;
         });
@@ -170,36 +182,48 @@ public final class BookKeeperLedgerStore implements LedgerStore {
 
     @Override
     public CompletableFuture<List<ByteString>> read(long ledgerId, long firstEntry, int maxCount, int maxBytes) {
-        CompletableFuture<List<ByteString>> entries =
-                startOperation("read entry %d of ledger %d".formatted(firstEntry, ledgerId), bookKeeper -> {
-                    ReadHandle handle = readHandles.getIfPresent(ledgerId);
-                    if (handle == null) {
-                        handle = openLedger(bookKeeper, ledgerId, /* fence= */ false);
-                        readHandles.put(ledgerId, handle);
-                    }
-                    try {
-                        LedgerReader reader = new LedgerReader((LedgerHandle) handle, firstEntry, maxCount, maxBytes);
-                        // Bookies before release 4.17 answer a batch read by closing the connection.
-                        return usesBundledBookies && bookKeeper.supportsBatchReads()
-                                ? reader.readBatches()
-                                : reader.readSingly();
-                    } catch (BKException e) {
-                        readHandles.invalidate(ledgerId);
-                        // GuardedLedgerStorage explains why that code means a missing entry.
-                        throw e instanceof BKException.BKUnauthorizedAccessException
-                                ? new BKException.BKNoSuchEntryException()
-                                : e;
-                    }
-                });
-        return entries.exceptionally(error -> {
-            throw new TuvaluException(ErrorCode.UNAVAILABLE, error.getMessage() + ". " + RECOVERY_ADVICE, error);
-        });
+        return startOperation(
+                        "read entry %d of ledger %d".formatted(firstEntry, ledgerId),
+                        bookKeeper -> readEntries(bookKeeper, ledgerId, firstEntry, maxCount, maxBytes))
+                .exceptionally(error -> {
+                    boolean mayLackData = error.getCause() instanceof BKException cause
+                            && !(cause instanceof BKException.ZKException);
+                    throw new TuvaluException(
+                            ErrorCode.UNAVAILABLE,
+                            error.getMessage() + (mayLackData ? ". " + RECOVERY_ADVICE : ""),
+                            error);
+                })
+                .thenCompose(result -> result.entries().isEmpty()
+                        ? slowEntryReader
+                                .readEntry(connection.resultNow(), result.metadata(), firstEntry)
+                                .thenApply(List::of)
+                        : CompletableFuture.completedFuture(result.entries()));
+    }
+
+    private ReadResult readEntries(
+            BookKeeperConnection bookKeeper, long ledgerId, long firstEntry, int maxCount, int maxBytes)
+            throws Exception {
+        LedgerHandle handle =
+                readHandles.getHandle(ledgerId, () -> openLedger(bookKeeper, ledgerId, /* fence= */ false));
+        try {
+            LedgerReader reader = new LedgerReader(handle, firstEntry, maxCount, maxBytes);
+            // Bookies before release 4.17 answer a batch read by closing the connection.
+            return new ReadResult(
+                    usesBundledBookies && bookKeeper.supportsBatchReads() ? reader.readBatches() : reader.readSingly(),
+                    handle.getLedgerMetadata());
+        } catch (BKException.BKTimeoutException _) {
+            return new ReadResult(List.of(), handle.getLedgerMetadata());
+        } catch (BKException e) {
+            readHandles.invalidateHandle(ledgerId);
+            // GuardedLedgerStorage explains why that code means a missing entry.
+            throw e instanceof BKException.BKUnauthorizedAccessException ? new BKException.BKNoSuchEntryException() : e;
+        }
     }
 
     @Override
     public CompletableFuture<Void> delete(long ledgerId) {
         return startOperation("delete ledger " + ledgerId, bookKeeper -> {
-            readHandles.invalidate(ledgerId);
+            readHandles.removeLedger(ledgerId);
             return await(bookKeeper
                     .client()
                     .newDeleteLedgerOp()
@@ -258,7 +282,7 @@ public final class BookKeeperLedgerStore implements LedgerStore {
         });
     }
 
-    private ReadHandle openLedger(BookKeeperConnection bookKeeper, long ledgerId, boolean fence) throws Exception {
+    private LedgerHandle openLedger(BookKeeperConnection bookKeeper, long ledgerId, boolean fence) throws Exception {
         OpenBuilder operation = bookKeeper
                 .client()
                 .newOpenLedgerOp()
@@ -267,17 +291,12 @@ public final class BookKeeperLedgerStore implements LedgerStore {
                 .withDigestType(DigestType.CRC32C)
                 .withPassword(NO_PASSWORD);
         try {
-            return await(operation.execute());
+            return (LedgerHandle) await(operation.execute());
         } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException _) {
             // The ID may have come from a node whose ZooKeeper server is ahead of this client's.
             ZooKeeperMetadataStore.awaitCompletedWrites(zooKeeper);
-            return await(operation.execute());
+            return (LedgerHandle) await(operation.execute());
         }
-    }
-
-    /** Closing a read handle only removes its metadata listener; reads in flight continue. */
-    private static void releaseHandle(ReadHandle handle) {
-        var _ = handle.closeAsync();
     }
 
     private static TuvaluException createPlacementFailure(MachineAwarePlacement placement) {

@@ -27,7 +27,7 @@ final class BookieHealthMonitor implements AutoCloseable {
     private static final int ROUNDS_PER_IDLE_PROBE = 4;
     private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long SUSPICION_NANOS = Duration.ofSeconds(5).toNanos();
-    private static final long ABSENT_LEDGER_ID = Long.MAX_VALUE;
+    static final long ABSENT_LEDGER_ID = Long.MAX_VALUE;
 
     private final BookieClient client;
     private final MachineAwarePlacement placement;
@@ -54,6 +54,11 @@ final class BookieHealthMonitor implements AutoCloseable {
                         .anyMatch(bookie -> !placement.getWritableBookies().contains(bookie)
                                 || lastFailureNanos.getOrDefault(bookie, sinceNanos) - sinceNanos > 0)
                 || (latencies.shouldRollOver(ensemble, ackQuorum) && canAvoidSuspectedBookies(ackQuorum));
+    }
+
+    /** Returns whether {@code code} is a working bookie's result for a read of {@link #ABSENT_LEDGER_ID}. */
+    static boolean isProbeResponse(int code) {
+        return code == Code.NoSuchLedgerExistsException || code == Code.NoSuchEntryException;
     }
 
     @Override
@@ -117,7 +122,7 @@ final class BookieHealthMonitor implements AutoCloseable {
                 ABSENT_LEDGER_ID,
                 0,
                 (code, _, _, _, _) -> {
-                    if (code != Code.NoSuchLedgerExistsException && code != Code.NoSuchEntryException) {
+                    if (!isProbeResponse(code)) {
                         lastFailureNanos.put(bookie, System.nanoTime());
                     }
                     latencies.recordDelay(bookie, (double) (System.nanoTime() - startNanos));

@@ -115,15 +115,15 @@ final class LedgerProbe {
                 metadata.getAllEnsembles().lastEntry().getValue());
     }
 
-    /** Returns {@link #combineStates} of the last entries in the first ensemble. */
-    EntryState findAnyEntry() throws InterruptedException {
+    /** Returns {@link #combineStates} of the last entries in the first ensemble, of which {@code quorumSize} bookies must respond. */
+    EntryState findAnyEntry(int quorumSize) throws InterruptedException {
         List<BookieId> bookies = metadata.getEnsembleAt(0);
         var states = new LinkedBlockingQueue<EntryState>();
         for (BookieId bookie : bookies) {
             var _ = sendRead(bookie, BookieProtocol.LAST_ADD_CONFIRMED)
                     .thenAccept(response -> states.add(response.state()));
         }
-        return combineStates(states, bookies.size(), metadata.getAckQuorumSize());
+        return combineStates(states, bookies.size(), quorumSize);
     }
 
     /**

@@ -7,6 +7,8 @@ import dev.tuvalu.core.storage.LedgerStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerHandle;
 import org.apache.bookkeeper.client.api.LedgerEntries;
 import org.apache.bookkeeper.client.api.LedgerEntry;
@@ -16,7 +18,7 @@ final class LedgerReader {
     private static final int MAX_BATCH_ENTRIES = 1024;
     private static final int MAX_CONCURRENT_REQUESTS = 32;
 
-    /** No later round starts after this time, and none is expected to take longer, because a timeout discards its entries. */
+    /** No later round starts after this time, and none is expected to take longer, because a timeout discards that round. */
     private static final Duration MAX_ROUNDS_DURATION = Duration.ofSeconds(1);
 
     private static final int FIRST_BATCH_ENTRIES = 16;
@@ -44,7 +46,7 @@ final class LedgerReader {
             long growth = Math.clamp(MAX_ROUNDS_DURATION.toNanos() / (getElapsedNanos() + 1), 1, MAX_BATCH_GROWTH);
             long count = Math.min(maxCount - result.size(), Math.max(FIRST_BATCH_ENTRIES, growth * result.size()));
             long sizeBytes = Math.min(maxBytes - receivedBytes, Math.max(FIRST_BATCH_BYTES, growth * receivedBytes));
-            collectEntries(await(handle.batchReadUnconfirmedAsync(firstEntry + result.size(), (int) count, sizeBytes)));
+            collectEntries(handle.batchReadUnconfirmedAsync(firstEntry + result.size(), (int) count, sizeBytes));
         }
         return result;
     }
@@ -55,7 +57,7 @@ final class LedgerReader {
             long fittingCount = (maxBytes - receivedBytes) * result.size() / (receivedBytes + 1);
             int count = Math.clamp(fittingCount, 1, Math.min(MAX_CONCURRENT_REQUESTS, maxCount - result.size()));
             long nextEntry = firstEntry + result.size();
-            collectEntries(await(handle.readUnconfirmedAsync(nextEntry, nextEntry + count - 1)));
+            collectEntries(handle.readUnconfirmedAsync(nextEntry, nextEntry + count - 1));
         }
         return result;
     }
@@ -72,13 +74,18 @@ final class LedgerReader {
         return System.nanoTime() - startNanos;
     }
 
-    private void collectEntries(LedgerEntries entries) {
-        try (entries) {
+    private void collectEntries(CompletableFuture<LedgerEntries> round) throws Exception {
+        try (LedgerEntries entries = await(round)) {
             for (LedgerEntry entry : entries) {
                 receivedBytes += entry.getEntryBuffer().readableBytes();
                 if (result.isEmpty() || receivedBytes <= maxBytes) {
                     result.add(ByteString.copyFrom(entry.getEntryNioBuffer()));
                 }
+            }
+        } catch (BKException.BKTimeoutException e) {
+            // The entries before a large one are returned, and the elapsed time prevents a further round.
+            if (result.isEmpty()) {
+                throw e;
             }
         }
     }

@@ -17,6 +17,11 @@ public final class BlockingCalls {
 
     /** Runs {@code call} on a virtual thread, which is interrupted at the timeout. */
     public static <T> CompletableFuture<T> startCall(String description, Callable<T> call) {
+        return startCall(description, TIMEOUT, call);
+    }
+
+    /** Like {@link #startCall(String, Callable)}, with another {@code timeout}. */
+    public static <T> CompletableFuture<T> startCall(String description, Duration timeout, Callable<T> call) {
         CompletableFuture<T> outcome = new CompletableFuture<>();
         Thread thread = Thread.startVirtualThread(() -> {
             try {
@@ -26,7 +31,7 @@ public final class BlockingCalls {
             }
         });
         CompletableFuture<T> result = new CompletableFuture<>();
-        var _ = outcome.orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).whenComplete((value, error) -> {
+        var _ = outcome.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).whenComplete((value, error) -> {
             if (error == null) {
                 result.complete(value);
                 return;
@@ -34,7 +39,7 @@ public final class BlockingCalls {
             if (error instanceof TimeoutException) {
                 thread.interrupt();
             }
-            result.completeExceptionally(translateFailure(description, error));
+            result.completeExceptionally(translateFailure(description, timeout, error));
         });
         return result;
     }
@@ -48,12 +53,12 @@ public final class BlockingCalls {
         }
     }
 
-    private static TuvaluException translateFailure(String description, Throwable error) {
+    private static TuvaluException translateFailure(String description, Duration timeout, Throwable error) {
         if (error instanceof TuvaluException translated) {
             return translated;
         }
         String reason = error instanceof TimeoutException
-                ? "no result within " + TIMEOUT.toSeconds() + " s; too few coordinators or storage nodes are reachable"
+                ? "no result within " + timeout.toSeconds() + " s; too few coordinators or storage nodes are reachable"
                 : error.getMessage();
         return new TuvaluException(ErrorCode.UNAVAILABLE, "Cannot %s: %s".formatted(description, reason), error);
     }

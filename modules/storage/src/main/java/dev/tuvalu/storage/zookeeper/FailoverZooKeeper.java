@@ -46,6 +46,7 @@ public final class FailoverZooKeeper extends ZooKeeperClient {
     private final MetadataIdentity identity;
     private final ZooKeeperWatcherBase watchers;
     private final ProbeTimeout probeTimeout = new ProbeTimeout();
+    private final OutageTracker outages = new OutageTracker(System::nanoTime);
     private final PeriodicTask stallDetector;
     /** The current session; null during a replacement. */
     private final AtomicReference<@Nullable DisposableSession> session = new AtomicReference<>();
@@ -88,6 +89,11 @@ public final class FailoverZooKeeper extends ZooKeeperClient {
     /** Returns empty during a replacement, and while calls can still reach the superclass's own first session. */
     public Optional<String> findServer() {
         return Optional.ofNullable(session.get()).map(DisposableSession::getServer);
+    }
+
+    /** See {@link OutageTracker}. */
+    public boolean hasRecentOutage() {
+        return outages.hasRecentOutage();
     }
 
     public void setSlowServers(List<String> servers) {
@@ -134,23 +140,24 @@ public final class FailoverZooKeeper extends ZooKeeperClient {
         try {
             probeResponse.get(probeTimeout.getNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException e) {
-            replaceSession(probedSession, probeResponse);
+            // No session outlasts an election, and calls that have left this one by then can use the first new session.
+            replaceSession(probedSession, probeResponse, () -> expireSession(probedSession));
         }
         probeTimeout.recordLatency(System.nanoTime() - startNanos);
         if (race.isSlow(probedSession.getServer()) && probedSession.equals(session.get())) {
+            // This server has just responded, so the others' refusals are no election.
             replaceSession(
                     probedSession,
-                    new CompletableFuture<>().completeOnTimeout(true, MOVE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+                    new CompletableFuture<>().completeOnTimeout(true, MOVE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS),
+                    () -> {});
         }
     }
 
-    /**
-     * Keeps {@code current} unless another session works, or most servers refuse one, before {@code cancellation} completes.
-     * No session outlasts an election, and calls that have left {@code current} by then can use the first new session.
-     */
-    private void replaceSession(DisposableSession current, CompletableFuture<?> cancellation)
+    /** Expires {@code current} if another session works before {@code cancellation} completes. */
+    private void replaceSession(
+            DisposableSession current, CompletableFuture<?> cancellation, Runnable onMajorityRefused)
             throws InterruptedException {
-        var otherSession = race.connectToAny(cancellation, () -> expireSession(current));
+        var otherSession = race.connectToAny(cancellation, onMajorityRefused);
         if (otherSession.isPresent()) {
             expireSession(current);
             otherSession.get().close();
@@ -165,8 +172,8 @@ public final class FailoverZooKeeper extends ZooKeeperClient {
             if (!identity.verifySession(probedSession)) {
                 expireSession(probedSession);
             }
+            outages.recordResponse();
             probeResponse.complete(null);
-
         } catch (KeeperException | InterruptedException e) {
             expireSession(probedSession);
             probeResponse.complete(null);
