@@ -95,8 +95,8 @@ final class RemoteModel implements ClusterModel, AutoCloseable {
         var request = CreateCutRequest.newBuilder().setMinToken(minToken).build();
         return Calls.retryUntilSuccess(timeout, () -> {
             try {
-                return Calls.waitForResult(
-                        owners.callTrainer(getTopology().getShardCount(), trainer -> trainer.createCut(request)));
+                return Calls.waitForResult(owners.callTrainer(
+                        getTopology().getShardCount(), trainer -> trainer.createCut(request, timeout)));
             } catch (TuvaluException error) {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(
                         ThreadLocalRandom.current().nextLong(MIN_CUT_RETRY_MILLIS, 2 * MIN_CUT_RETRY_MILLIS)));

@@ -194,7 +194,12 @@ public final class NodeClient implements NodeCalls {
     }
 
     public CompletableFuture<Cut> createCut(CreateCutRequest request) {
-        return startCall(AdminGrpc.getCreateCutMethod(), request, SNAPSHOT_STEPS_TIMEOUT.toNanos());
+        return createCut(request, SNAPSHOT_STEPS_TIMEOUT);
+    }
+
+    /** A cut takes as long as its slowest shard needs to reach the others. */
+    public CompletableFuture<Cut> createCut(CreateCutRequest request, Duration timeout) {
+        return startCall(AdminGrpc.getCreateCutMethod(), request, timeout.toNanos());
     }
 
     public CompletableFuture<SourceList> listSourcesAt(String atToken) {

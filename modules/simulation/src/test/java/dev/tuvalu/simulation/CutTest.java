@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cuts and snapshots of a cluster that trains, deletes and fails meanwhile. The invariants check each cut and its sources. */
 class CutTest {
@@ -244,9 +243,6 @@ class CutTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A cut fails while one shard is over 4 s of work behind another",
-            withExceptions = AssertionError.class)
     void snapshotSucceedsWhileOneShardHasABacklog() {
         // Small, slow steps limit the sparse shard's rate, and the dense shard runs ahead of it.
         var fixture = new LifecycleFixture(directory, "cluster.shards=1", "trainer.step_size=3KiB");

@@ -8,7 +8,6 @@ import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.Cut;
 import dev.tuvalu.core.cluster.Cluster;
-import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.core.runtime.RpcMethod;
@@ -19,7 +18,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates a <em>cut</em>: one step per shard, the dense shard included, all of which have the same watermarks.
@@ -39,6 +40,7 @@ public record CutCoordinator(NodeContext context, Cluster cluster) {
             "AlignShard", AlignRequest.parser(), AlignResponse.parser(), RpcMethod.TrafficClass.CONTROL);
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration ALIGN_RETRY_DELAY = Duration.ofMillis(10);
 
     /** Returns a cut that covers {@code minToken}, or fails with {@code UNAVAILABLE}. Thread-safe. */
     public CompletableFuture<Cut> createCut(Token minToken) {
@@ -68,12 +70,34 @@ public record CutCoordinator(NodeContext context, Cluster cluster) {
         return futures.mapValue(
                 futures.chainStage(
                         holds,
-                        held -> callOwners(
+                        held -> alignOwners(
+                                futures,
                                 request.clone()
                                         .setPhase(AlignRequest.Phase.ALIGN)
-                                        .addAllTargetPositions(findMaxPositions(held)),
-                                CutHold.MAX_ALIGNMENT_TIME)),
+                                        .addAllTargetPositions(findMaxPositions(held)))),
                 this::buildCut);
+    }
+
+    /** Waits for the shards that have a backlog, until one shard has failed. The others continue as soon as they are aligned. */
+    private CompletableFuture<List<AlignResponse>> alignOwners(LoopFutures futures, AlignRequest.Builder request) {
+        var failure = new AtomicReference<@Nullable Throwable>();
+        return LoopFutures.collectValues(IntStream.rangeClosed(
+                        0, context.schema().getDenseShard())
+                .mapToObj(shard -> alignOwner(futures, request.setShard(shard).build(), failure))
+                .toList());
+    }
+
+    private CompletableFuture<AlignResponse> alignOwner(
+            LoopFutures futures, AlignRequest request, AtomicReference<@Nullable Throwable> failure) {
+        return futures.handleFailure(callOwner(request, CutHold.MAX_ALIGNMENT_TIME), error -> {
+            if (!(error instanceof TuvaluException refusal && refusal.getCode() == ErrorCode.OVERLOADED)) {
+                failure.set(error);
+            }
+            Throwable cause = failure.get();
+            return cause == null
+                    ? futures.delayStage(ALIGN_RETRY_DELAY, () -> alignOwner(futures, request, failure))
+                    : failedFuture(cause);
+        });
     }
 
     private List<Long> findMaxPositions(List<AlignResponse> responses) {
@@ -96,15 +120,14 @@ public record CutCoordinator(NodeContext context, Cluster cluster) {
     }
 
     private CompletableFuture<List<AlignResponse>> callOwners(AlignRequest.Builder request, Duration timeout) {
-        ClusterView view = cluster.getView();
         return LoopFutures.collectValues(
                 IntStream.rangeClosed(0, context.schema().getDenseShard())
-                        .mapToObj(shard -> cluster.call(
-                                view.getShard(shard).getOwner(),
-                                ALIGN_SHARD,
-                                request.setShard(shard).build(),
-                                timeout))
+                        .mapToObj(shard -> callOwner(request.setShard(shard).build(), timeout))
                         .toList());
+    }
+
+    private CompletableFuture<AlignResponse> callOwner(AlignRequest request, Duration timeout) {
+        return cluster.call(cluster.getView().getShard(request.getShard()).getOwner(), ALIGN_SHARD, request, timeout);
     }
 
     private static long[] decodeOffsets(AlignResponse response) {

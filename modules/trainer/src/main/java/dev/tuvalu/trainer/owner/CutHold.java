@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Free to held: a hold request. The inbox is limited to its current positions.
- *   <li>Held to aligning: the target arrives, and becomes the limit.
+ *   <li>Held to aligning: the target arrives, and becomes the limit. A shard with a backlog responds with {@code OVERLOADED} after
+ *       a while, and continues to align while the coordinator repeats the request.
  *   <li>Aligning to free: a step is built at the target. The coordinator gets its response when that step commits.
  *   <li>Held or aligning to free: a release, or a timeout, which fails the cut.
  * </ul>
@@ -34,8 +35,12 @@ final class CutHold {
     /** The longest wait for the coordinator or a worker. A cut delays a push by at most twice this time and one step. */
     static final Duration TIMEOUT = Duration.ofMillis(400);
 
-    /** The longest alignment of a shard that waits for nothing but its own steps, so that the hold delays little. */
+    /** The longest alignment after the coordinator's latest request, for a shard that waits for nothing but its own steps. */
     static final Duration MAX_ALIGNMENT_TIME = Duration.ofSeconds(4);
+
+    private static final Duration MAX_RESPONSE_DELAY = Duration.ofSeconds(3);
+
+    private record Alignment(long cutId, CompletableFuture<AlignResponse> result) {}
 
     private final EventLoop scope;
     private final GradientInbox inbox;
@@ -45,6 +50,9 @@ final class CutHold {
     private OptionalLong cutId = OptionalLong.empty();
     private EventLoop.Timer timer = () -> {};
     private @Nullable CompletableFuture<AlignResponse> alignment;
+
+    /** Outlasts the hold, which can end between two requests of the coordinator. */
+    private @Nullable Alignment latestAlignment;
 
     /** The response that waits for the step in flight. */
     private @Nullable CompletableFuture<AlignResponse> uncommittedAlignment;
@@ -64,10 +72,15 @@ final class CutHold {
                 cutId.isEmpty()
                         ? beginHold(request.getCutId())
                         : failedFuture(createError("another cut is in progress"));
-            case ALIGN ->
-                isCurrent && alignment == null
-                        ? beginAlignment(request.getTargetPositionsList())
+            case ALIGN -> {
+                if (isCurrent && alignment == null) {
+                    latestAlignment =
+                            new Alignment(request.getCutId(), beginAlignment(request.getTargetPositionsList()));
+                }
+                yield latestAlignment != null && latestAlignment.cutId() == request.getCutId()
+                        ? awaitAlignment(latestAlignment.result())
                         : failedFuture(createError("the hold has timed out"));
+            }
             case RELEASE -> {
                 if (isCurrent) {
                     abandonCut();
@@ -117,11 +130,20 @@ final class CutHold {
     private CompletableFuture<AlignResponse> beginAlignment(List<Long> targetPositions) {
         var result = new CompletableFuture<AlignResponse>();
         alignment = result;
-        alignmentDeadlineNanos = scope.getNanos() + MAX_ALIGNMENT_TIME.toNanos();
         inbox.setLimit(targetPositions.stream().map(LogPosition::decodePosition).toList());
         onLimitChange.run();
         startTimer();
         return result;
+    }
+
+    private CompletableFuture<AlignResponse> awaitAlignment(CompletableFuture<AlignResponse> result) {
+        alignmentDeadlineNanos = scope.getNanos() + MAX_ALIGNMENT_TIME.toNanos();
+        CompletableFuture<AlignResponse> response = result.copy();
+        scope.schedule(
+                MAX_RESPONSE_DELAY,
+                () -> response.completeExceptionally(
+                        new TuvaluException(ErrorCode.OVERLOADED, "A shard's owner has not reached the cut yet")));
+        return response;
     }
 
     private void startTimer() {
