@@ -1,5 +1,6 @@
 package dev.tuvalu.node.recovery;
 
+import java.net.ConnectException;
 import com.google.common.net.HostAndPort;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -24,10 +25,18 @@ final class CopyHolders {
         T readCopy(Member node) throws Exception;
     }
 
+    private enum PortState {
+        LISTENING,
+        CLOSED,
+        UNREACHABLE
+    }
+
+    private final List<Member> liveMembers;
     private final List<Member> nodes;
     private final Set<Member> unresponsiveNodes = new LinkedHashSet<>();
 
     CopyHolders(Placement placement, Role role) {
+        liveMembers = placement.getMembersList();
         nodes = Stream.concat(
                         placement.getMembersList().stream(), placement.getRecord().getMissingMembersList().stream())
                 .filter(member -> member.getRole() == role)
@@ -55,27 +64,46 @@ final class CopyHolders {
         return unresponsiveNodes.stream().map(Member::getName).toList();
     }
 
-    /** Fails if a node has not responded although its port accepts connections, as that of a paused process does. */
+    /**
+     * Fails if a node has not responded although it may be running: its port accepts connections, as that of a paused process
+     * does, or only this command cannot reach it.
+     */
     void requireResponsesOfRunningNodes() {
-        List<String> names = unresponsiveNodes.stream()
-                .filter(CopyHolders::isListening)
-                .map(Member::getName)
-                .toList();
-        if (!names.isEmpty()) {
+        var listeningNames = new ArrayList<String>();
+        var unreachableNames = new ArrayList<String>();
+        for (Member node : unresponsiveNodes) {
+            PortState state = probePort(node);
+            if (state == PortState.LISTENING) {
+                listeningNames.add(node.getName());
+            } else if (state == PortState.UNREACHABLE && liveMembers.contains(node)) {
+                unreachableNames.add(node.getName());
+            }
+        }
+        if (!listeningNames.isEmpty()) {
             throw new TuvaluException(
                     ErrorCode.UNAVAILABLE,
                     "These nodes are running but did not respond: %s. Run the command again once they respond, or stop or remove them to continue without their copies"
-                            .formatted(String.join(", ", names)));
+                            .formatted(String.join(", ", listeningNames)));
+        }
+        if (!unreachableNames.isEmpty()) {
+            throw new TuvaluException(
+                    ErrorCode.UNAVAILABLE,
+                    ("The controller lists these nodes as running, but this command cannot reach them: %s. Run it on a machine that does."
+                                    + " If their machines are lost, start the other nodes or the replacements, and run it again once \"tuvalu status\" no longer lists them as running")
+                            .formatted(String.join(", ", unreachableNames)));
         }
     }
 
-    private static boolean isListening(Member node) {
+    private static PortState probePort(Member node) {
         HostAndPort address = HostAndPort.fromString(node.getAddress());
         try (var socket = new Socket()) {
             socket.connect(new InetSocketAddress(address.getHost(), address.getPort()), CONNECT_TIMEOUT_MILLIS);
-            return true;
+            return PortState.LISTENING;
+        } catch (ConnectException _) {
+            // The machine has refused the connection, so no process has the port.
+            return PortState.CLOSED;
         } catch (IOException _) {
-            return false;
+            return PortState.UNREACHABLE;
         }
     }
 }

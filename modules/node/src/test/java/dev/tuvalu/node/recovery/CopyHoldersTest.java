@@ -1,5 +1,9 @@
 package dev.tuvalu.node.recovery;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.net.SocketTimeoutException;
+import com.google.common.io.Closer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,6 +53,29 @@ final class CopyHoldersTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void unreachableNodePreventsALossUnlessTheControllerMissesItToo(boolean isLiveMember) throws Exception {
+        try (var closer = Closer.create()) {
+            ServerSocket listener = closer.register(new ServerSocket(0, 1, HOST));
+            // The kernel drops further connection requests once the accept queue is full, as a firewall does.
+            assertThatThrownBy(() -> {
+                        for (int index = 0; index < 100; index++) {
+                            closer.register(new Socket()).connect(listener.getLocalSocketAddress(), 1000);
+                        }
+                    })
+                    .isInstanceOf(SocketTimeoutException.class);
+            CopyHolders trainers = createTrainers(listener.getLocalPort(), isLiveMember);
+            assertThat(trainers.readCopies(CopyHoldersTest::failRead)).isEmpty();
+
+            if (isLiveMember) {
+                assertThatThrownBy(trainers::requireResponsesOfRunningNodes).hasMessageContaining("reach them: trainer-1.");
+            } else {
+                assertThatNoException().isThrownBy(trainers::requireResponsesOfRunningNodes);
+            }
+        }
+    }
+
     private static String failRead(Member node) {
         throw node.getName().equals("trainer-0")
                 ? new TuvaluException(ErrorCode.UNAVAILABLE, "No complete copy")
@@ -56,15 +83,17 @@ final class CopyHoldersTest {
     }
 
     private static CopyHolders createTrainers(int missingTrainerPort) {
+        return createTrainers(missingTrainerPort, /* isLiveMember= */ false);
+    }
+
+    private static CopyHolders createTrainers(int secondTrainerPort, boolean isLiveMember) {
         var placement = Placement.newBuilder();
         placement.addMembersBuilder().setName("ingest-0").setRole(Role.INGEST);
         placement.addMembersBuilder().setName("trainer-0").setRole(Role.TRAINER);
-        placement
-                .getRecordBuilder()
-                .addMissingMembersBuilder()
-                .setName("trainer-1")
-                .setRole(Role.TRAINER)
-                .setAddress(HOST.getHostAddress() + ":" + missingTrainerPort);
+        Member.Builder second = isLiveMember
+                ? placement.addMembersBuilder()
+                : placement.getRecordBuilder().addMissingMembersBuilder();
+        second.setName("trainer-1").setRole(Role.TRAINER).setAddress(HOST.getHostAddress() + ":" + secondTrainerPort);
         return new CopyHolders(placement.build(), Role.TRAINER);
     }
 }
