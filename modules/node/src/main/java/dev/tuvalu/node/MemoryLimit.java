@@ -1,11 +1,16 @@
 package dev.tuvalu.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.sun.management.OperatingSystemMXBean;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigValueFactory;
+import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.core.security.AnonymousMemory;
 import dev.tuvalu.ingest.IngestNode;
+import dev.tuvalu.model.ModelSettings;
+import dev.tuvalu.model.dense.DenseModels;
 import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,6 +26,11 @@ public final class MemoryLimit {
     private static final long INGEST_WORKING_BYTES = 512L << 20;
 
     private static final long MIN_RESERVED_BYTES = 768L << 20;
+
+    // The measured copies of the dense network in a trainer; see journal/bugs/restore-of-a-large-network.md.
+    private static final int NETWORK_COPIES_PER_WORKER = 4;
+    private static final int NETWORK_COPIES_PER_RESTORE = 12;
+    private static final int HEAP_PER_NETWORK_COPIES = 2;
 
     private MemoryLimit() {}
 
@@ -60,6 +70,26 @@ public final class MemoryLimit {
         var values = new HashMap<String, Long>();
         limits.forEach((key, limit) -> values.put(key, Math.min(limit, config.getBytes(key))));
         return ConfigFactory.parseMap(values).withFallback(config);
+    }
+
+    /**
+     * Throws {@link IllegalArgumentException} unless a trainer's heap holds the dense network during a restore. The first trainer
+     * to start and the last to survive have every worker.
+     */
+    static void checkTrainerHeap(Config config, long maxHeapBytes) {
+        Schema schema = Schema.fromConfig(config);
+        long networkBytes = DenseModels.computeSizeBytes(schema, ModelSettings.fromConfig(config));
+        long minHeapBytes = networkBytes
+                * (NETWORK_COPIES_PER_WORKER * schema.partitionCount() + NETWORK_COPIES_PER_RESTORE)
+                * HEAP_PER_NETWORK_COPIES;
+        checkArgument(
+                minHeapBytes <= maxHeapBytes,
+                "The trainer's heap has %s MiB; a dense network of %s bytes with cluster.partitions=%s requires %s MiB. Raise -Xmx in"
+                        + " TUVALU_TRAINER_JAVA_OPTS, or lower model.hidden_units, model.dimension or the number of model.features",
+                maxHeapBytes >> 20,
+                networkBytes,
+                schema.partitionCount(),
+                Math.ceilDiv(minHeapBytes, 1 << 20));
     }
 
     /** Responses wait in direct memory, as do the buffers of the two listeners' anonymous connections. */

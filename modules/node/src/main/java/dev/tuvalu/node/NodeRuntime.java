@@ -56,6 +56,9 @@ public final class NodeRuntime implements AutoCloseable {
     public static AutoCloseable startNode(Config config) {
         var node = new NodeRuntime(MemoryLimit.fitToHeap(
                 MemoryLimit.resolveMemoryLimit(config), Runtime.getRuntime().maxMemory()));
+        if (node.settings.role() == Role.TRAINER) {
+            MemoryLimit.checkTrainerHeap(config, Runtime.getRuntime().maxMemory());
+        }
         node.waitForOwnAddress();
         if (node.settings.role() == Role.STORAGE) {
             node.startStorage(config);

@@ -1,5 +1,9 @@
 package dev.tuvalu.node;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -68,6 +72,30 @@ class MemoryLimitTest {
         Config config = MemoryLimit.fitToHeap(Configuration.loadConfig(null, List.of()), 15 * GIB / 2);
 
         assertThat(config.getLong("ingest.max_fingerprints") / 10 * 9).isGreaterThan(50_000L * 3600);
+    }
+
+    @Test
+    void refusesATrainerWhoseHeapCannotRestoreTheDenseNetwork() {
+        assertThatThrownBy(() -> MemoryLimit.checkTrainerHeap(createWideConfig(896, 4), 2 * GIB))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContainingAll("heap has 2048 MiB", "cluster.partitions=4", "model.hidden_units");
+        assertThatNoException().isThrownBy(() -> {
+            MemoryLimit.checkTrainerHeap(createWideConfig(896, 4), 4 * GIB);
+            MemoryLimit.checkTrainerHeap(createWideConfig(512, 4), 2 * GIB);
+            MemoryLimit.checkTrainerHeap(Configuration.loadConfig(null, List.of("cluster.partitions=256")), GIB / 8);
+        });
+    }
+
+    /** Each hidden unit takes 64 KiB. */
+    private static Config createWideConfig(int hiddenUnitCount, int partitionCount) {
+        String features = IntStream.range(0, 62).mapToObj(index -> "f" + index).collect(Collectors.joining(","));
+        return Configuration.loadConfig(
+                null,
+                List.of(
+                        "model.features=[user,category," + features + "]",
+                        "model.dimension=256",
+                        "model.hidden_units=" + hiddenUnitCount,
+                        "cluster.partitions=" + partitionCount));
     }
 
     private static long resolveMemoryLimit(String override) {

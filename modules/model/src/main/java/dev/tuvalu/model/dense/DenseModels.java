@@ -17,10 +17,15 @@ import java.util.stream.IntStream;
 public final class DenseModels {
     private DenseModels() {}
 
+    /** Returns the size of the network and its optimizer state. */
+    public static long computeSizeBytes(Schema schema, ModelSettings settings) {
+        var shape = new ModelShape(schema, settings);
+        return (long) Float.BYTES * (shape.getParameterCount() + shape.getGroupCount());
+    }
+
     /** Throws {@link IllegalArgumentException} if the model would exceed the log entry of a step or of a restore. */
     public static void validateSize(Schema schema, ModelSettings settings) {
-        var shape = new ModelShape(schema, settings);
-        long sizeBytes = (long) Float.BYTES * (shape.getParameterCount() + shape.getGroupCount());
+        long sizeBytes = computeSizeBytes(schema, settings);
         checkArgument(
                 sizeBytes <= Limits.MAX_DENSE_MODEL_BYTES,
                 "The dense network has %s bytes; the limit is %s. Lower model.hidden_units, model.dimension or the number of model.features",
