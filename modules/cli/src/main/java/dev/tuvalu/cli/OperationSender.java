@@ -26,7 +26,10 @@ final class OperationSender {
     private final String runId = UUID.randomUUID().toString();
 
     private final Deque<CompletableFuture<Boolean>> pendingChecks = new ArrayDeque<>();
-    private Token acknowledged = Token.EMPTY;
+
+    /** A shard applies each operation after the earlier ones, whose own tokens are undone by a restore's finish. */
+    private Token latestToken = Token.EMPTY;
+
     private long operationCount;
 
     OperationSender(
@@ -46,17 +49,17 @@ final class OperationSender {
                 .build();
         String token =
                 Calls.waitForResult(BatchSender.sendUntilAcknowledged(() -> sendRequest.apply(request), timeout));
-        acknowledged = acknowledged.merge(Token.parse(token, "token"));
+        latestToken = Token.parse(token, "token");
         if (pendingChecks.size() == MAX_PENDING_CHECKS
                 && !pendingChecks.remove().join()) {
             waitUntilVisible();
         }
-        pendingChecks.add(visibility.checkToken(acknowledged.encode()).handle((_, error) -> error == null));
+        pendingChecks.add(visibility.checkToken(latestToken.encode()).handle((_, error) -> error == null));
     }
 
     /** Waits until every ready replica reflects every operation. */
     void waitUntilVisible() {
-        visibility.waitForToken(acknowledged.encode(), timeout);
+        visibility.waitForToken(latestToken.encode(), timeout);
         pendingChecks.clear();
     }
 }

@@ -28,6 +28,7 @@ import dev.tuvalu.core.cluster.IngestMethods;
 import dev.tuvalu.core.cluster.TokenIssuer;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.data.UndoneRanges;
 import dev.tuvalu.core.proto.NodeReport;
 import dev.tuvalu.core.proto.PartitionAssignment;
 import dev.tuvalu.core.proto.Problem;
@@ -329,15 +330,18 @@ public final class IngestNode implements IngestService {
     }
 
     private void checkFingerprintCall(int partition) {
-        // Another node may have learned of the finalization first, so the caller retries.
+        checkClusterVersion("copying fingerprints", FingerprintPages.MIN_CLUSTER_VERSION);
+        checkIndex("partition", partition, partitions.size());
+    }
+
+    /** Another node may have learned of the finalization first, so the caller retries. */
+    private void checkClusterVersion(String subject, int minVersion) {
         int version = cluster.requireView().getClusterVersion();
-        if (version < FingerprintPages.MIN_CLUSTER_VERSION) {
+        if (version < minVersion) {
             throw new TuvaluException(
                     ErrorCode.UNAVAILABLE,
-                    "The cluster has version %d; copying fingerprints requires version %d"
-                            .formatted(version, FingerprintPages.MIN_CLUSTER_VERSION));
+                    "The cluster has version %d; %s requires version %d".formatted(version, subject, minVersion));
         }
-        checkIndex("partition", partition, partitions.size());
     }
 
     private static void checkIndex(String fieldName, int index, int count) {
@@ -400,6 +404,9 @@ public final class IngestNode implements IngestService {
     private CompletableFuture<TokenResponse> saveOperation(SendOperationRequest request) {
         try {
             cluster.requireView();
+            if (request.getOperation().getUndoneRangesCount() > 0) {
+                checkClusterVersion("operation.undone_ranges", UndoneRanges.MIN_CLUSTER_VERSION);
+            }
             OperationValidator.validateOperation(context.schema(), context.config(), request.getOperation());
         } catch (TuvaluException error) {
             return CompletableFuture.failedFuture(error);

@@ -385,7 +385,8 @@ public final class ShardCopy {
                 current instanceof SparseState sparse ? sparse.getTable() : null,
                 current instanceof DenseState dense ? dense.getNetwork() : null,
                 current instanceof DenseState dense ? dense.getEncodedNetwork() : ByteString.EMPTY,
-                lastStep.getOperationState().hasIncompleteRestore());
+                lastStep.getOperationState().hasIncompleteRestore(),
+                lastStep.getOperationState().getUndoneRangesList());
         readView = published;
         notifyWaiters();
     }

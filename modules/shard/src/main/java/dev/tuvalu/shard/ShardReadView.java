@@ -2,6 +2,7 @@ package dev.tuvalu.shard;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.api.Token;
+import dev.tuvalu.api.v1.UndoneRange;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.table.ShardTable;
 import java.util.List;
@@ -24,10 +25,12 @@ public record ShardReadView(
         @Nullable ShardTable table,
         @Nullable DenseNetwork network,
         ByteString encodedNetwork,
-        boolean hasIncompleteRestore) {
+        boolean hasIncompleteRestore,
+        List<UndoneRange> undoneRanges) {
     /** A running owner publishes a deferred network within this time, so an older view shows that it has failed to. */
     private static final long MAX_DEFERRAL_NANOS = 1_000_000_000;
 
+    /** Ignores {@code undoneRanges}, because no wait changes their effect. */
     public boolean reflectsToken(Token token, long nowNanos) {
         return token.isCoveredBy(nowNanos - publishedNanos <= MAX_DEFERRAL_NANOS ? tokenOffsets : watermarks);
     }

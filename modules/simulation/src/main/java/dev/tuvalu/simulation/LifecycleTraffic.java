@@ -11,14 +11,17 @@ import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.SnapshotPart;
 import dev.tuvalu.api.v1.SnapshotPartRequest;
+import dev.tuvalu.api.v1.UndoneRange;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowValuesBuilder;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.data.UndoneRanges;
 import dev.tuvalu.core.proto.Role;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -191,6 +194,7 @@ public final class LifecycleTraffic {
         var operations = new ArrayList<RowOperation>();
         operations.add(header.toBuilder()
                 .setRestorePhase(RowOperation.RestorePhase.RESTORE_PHASE_BEGIN)
+                .addAllUndoneRanges(createEmptyRanges())
                 .build());
         unsentOperations.stream().limit(OPERATIONS_PER_ROUND).forEach(operations::add);
         unloggedOperations.clear();
@@ -211,6 +215,18 @@ public final class LifecycleTraffic {
                 .setRestorePhase(RowOperation.RestorePhase.RESTORE_PHASE_FINISH)
                 .build());
         return operations;
+    }
+
+    /** These restores have no cut, and the other traffic waits for its tokens, so the range has no entries. */
+    private List<UndoneRange> createEmptyRanges() {
+        List<Long> offsets =
+                Collections.nCopies(cluster.getHistory().getSchema().partitionCount(), 0L);
+        return cluster.getView().getClusterVersion() < UndoneRanges.MIN_CLUSTER_VERSION
+                ? List.of()
+                : List.of(UndoneRange.newBuilder()
+                        .addAllStartOffsets(offsets)
+                        .addAllEndOffsets(offsets)
+                        .build());
     }
 
     private CompletableFuture<List<RowOperation>> readParts(

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RestoreRowsResponse;
 import dev.tuvalu.api.v1.RowOperation;
-import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.data.RowValuesBuilder;
 import dev.tuvalu.core.data.Schema;
@@ -27,7 +25,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rows that a restore sends directly to the owners. */
 class RestoredRowsTest {
@@ -35,23 +32,6 @@ class RestoredRowsTest {
 
     @TempDir
     Path directory;
-
-    @Test
-    @ExpectedToFail(value = "A token has only offsets, which a restore keeps", withExceptions = AssertionError.class)
-    void tokenOfAnUndoneEventIsNotReflected() throws IOException {
-        var fixture = new LifecycleFixture(directory);
-        Scenario scenario = fixture.scenario;
-        scenario.trainRange(0, 10);
-        Path snapshot = fixture.takeSnapshot();
-        Token token = scenario.sendBatch(5000);
-
-        fixture.restoreSnapshot(snapshot);
-
-        RowsResponse response = scenario.readClip(scenario.cluster.getNode("replica-0"), 5000, token);
-        assertThat(response.getTokenReflected())
-                .as("token_reflected with present=%s", response.getPresent(0))
-                .isEqualTo(response.getPresent(0));
-    }
 
     @Test
     void restoreWritesEachRowOnceIfOwnersCrashWithSeveralOperationsInFlight() throws IOException {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Lists;
 import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.api.v1.ShardLifecycle;
+import dev.tuvalu.api.v1.UndoneRange;
 import dev.tuvalu.core.data.DeletionSet;
 import java.io.IOException;
 import java.util.List;
@@ -74,6 +75,13 @@ public record ModelLifecycle(List<ShardLifecycle> shards) {
 
     Stream<OperationState> streamStates() {
         return shards.stream().map(ShardLifecycle::getOperationState);
+    }
+
+    List<UndoneRange> listUndoneRanges() {
+        return streamStates()
+                .flatMap(state -> state.getUndoneRangesList().stream())
+                .distinct()
+                .toList();
     }
 
     boolean hasGrowthLimit() {

@@ -3,22 +3,31 @@ package dev.tuvalu.snapshot;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import dev.tuvalu.api.Limits;
 import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.Token;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.DeletionRecord;
 import dev.tuvalu.api.v1.KeyRange;
 import dev.tuvalu.api.v1.OperationState;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowOperation.RestorePhase;
+import dev.tuvalu.api.v1.SnapshotOrigin;
 import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
+import dev.tuvalu.api.v1.Topology;
+import dev.tuvalu.api.v1.UndoneRange;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowOperations;
+import dev.tuvalu.core.data.UndoneRanges;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -38,7 +47,7 @@ import java.util.stream.IntStream;
  *       the capacity with them;
  *   <li>sets the dense network again, which concurrent events have trained on mixed rows, and only then sets the offsets
  *       of the sources, which a consumer follows at once;
- *   <li>finishes.
+ *   <li>finishes. Like the beginning, that tells the shards which tokens they no longer reflect.
  * </ol>
  */
 public final class ModelRestorer {
@@ -99,10 +108,12 @@ public final class ModelRestorer {
     public Result restoreModel() throws IOException {
         RowOperation denseOperation = plan.convertDenseModel(snapshot.getDenseModel());
         SourceList initialSources;
+        List<UndoneRange> initialRanges;
         try {
             cluster.waitUntilVisible();
             ModelLifecycle lifecycle = cluster.readLifecycle();
             selection = createCapacity(lifecycle).selectRows(lifecycle, allowEviction);
+            initialRanges = listUndoneRanges(lifecycle.listUndoneRanges());
             initialSources = cluster.listSources();
             planSourceUpdates(initialSources, initialSources)
                     .checkLimits(cluster.getTopology().getPartitionLeadersCount());
@@ -110,7 +121,7 @@ public final class ModelRestorer {
             throw new IOException(error.getMessage() + ". The model is unchanged", error);
         }
         try {
-            beginRestore();
+            beginRestore(initialRanges);
             snapshot.getFingerprints().restoreFingerprints(cluster, "restore-" + restoreId);
             setDenseModel(denseOperation);
             Result result = restoreRows();
@@ -126,8 +137,10 @@ public final class ModelRestorer {
         }
     }
 
-    private void beginRestore() {
-        sendOperation(RowOperation.newBuilder().setRestorePhase(RestorePhase.RESTORE_PHASE_BEGIN));
+    private void beginRestore(List<UndoneRange> undoneRanges) {
+        sendOperation(RowOperation.newBuilder()
+                .setRestorePhase(RestorePhase.RESTORE_PHASE_BEGIN)
+                .addAllUndoneRanges(undoneRanges));
         cluster.waitUntilVisible();
         beginToken = cluster.createBarrier();
         cluster.waitForVerdict(
@@ -272,7 +285,9 @@ public final class ModelRestorer {
     }
 
     private void finishRestore() throws IOException {
-        var finish = RowOperation.newBuilder().setRestorePhase(RestorePhase.RESTORE_PHASE_FINISH);
+        var finish = RowOperation.newBuilder()
+                .setRestorePhase(RestorePhase.RESTORE_PHASE_FINISH)
+                .addAllUndoneRanges(listUndoneRanges(List.of()));
         snapshot.getOrigin().ifPresent(finish::setSnapshotOrigin);
         writers.subList(0, plan.getTargetSchema().shardCount())
                 .forEach(writer -> finish.addFinalSequences(writer.getLastSequence()));
@@ -282,6 +297,34 @@ public final class ModelRestorer {
         cluster.waitForVerdict(
                 "the verdict reports the restore's finish",
                 () -> !cluster.reportsIncompleteRestore() || isSuperseded());
+    }
+
+    /** Returns {@code retainedRanges}, and the entries until now that the snapshot does not reflect. */
+    private List<UndoneRange> listUndoneRanges(List<UndoneRange> retainedRanges) {
+        Topology topology = cluster.getTopology();
+        if (topology.getClusterVersion() < UndoneRanges.MIN_CLUSTER_VERSION) {
+            return List.of();
+        }
+        Token barrier = Token.parse(cluster.createBarrier(), "token");
+        List<Long> endOffsets = IntStream.range(0, topology.getPartitionLeadersCount())
+                .mapToObj(barrier::getOffset)
+                .toList();
+        // A cut beyond the end of a log is of a copy of this cluster, or precedes a loss of entries.
+        Optional<List<Long>> cutOffsets = snapshot.getOrigin()
+                .filter(origin -> origin.getClusterId().equals(topology.getClusterId()))
+                .map(SnapshotOrigin::getEventOffsetsList)
+                .filter(offsets -> offsets.size() == endOffsets.size()
+                        && Token.ofOffsets(Longs.toArray(offsets)).isCoveredBy(Longs.toArray(endOffsets)));
+        var earlierRanges = new ArrayList<>(retainedRanges);
+        if (cutOffsets.isPresent()) {
+            earlierRanges.addAll(snapshot.getLifecycle().listUndoneRanges());
+        }
+        return UndoneRanges.appendRange(
+                earlierRanges,
+                UndoneRange.newBuilder()
+                        .addAllStartOffsets(cutOffsets.orElse(Collections.nCopies(endOffsets.size(), 0L)))
+                        .addAllEndOffsets(endOffsets)
+                        .build());
     }
 
     private RestoreCapacity createCapacity(ModelLifecycle lifecycle) {

@@ -105,7 +105,9 @@ public final class RowOperations {
             parts.getLast().setDenseModel(operation.getDenseModel());
         }
         return parts.stream()
-                .map(part -> part.setRestorePhase(operation.getRestorePhase()).build())
+                .map(part -> part.setRestorePhase(operation.getRestorePhase())
+                        .addAllUndoneRanges(operation.getUndoneRangesList())
+                        .build())
                 .map(part -> part.getSerializedSize() == 0
                         ? part
                         : part.toBuilder().mergeFrom(header).build())

@@ -11,8 +11,10 @@ import dev.tuvalu.api.v1.RestoreRowsRequest;
 import dev.tuvalu.api.v1.RowKeys;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.RowValues;
+import dev.tuvalu.api.v1.UndoneRange;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.data.Schema;
+import dev.tuvalu.core.data.UndoneRanges;
 import dev.tuvalu.model.ModelSettings;
 import dev.tuvalu.model.dense.DenseModels;
 
@@ -37,6 +39,7 @@ public final class OperationValidator {
                             ? schema.shardCount()
                             : 0);
         }
+        validateUndoneRanges(schema, operation);
         validateSparseParts(schema, operation);
         if (operation.hasDenseModel()) {
             validateDenseModel(schema, ModelSettings.fromConfig(config), operation.getDenseModel());
@@ -127,6 +130,17 @@ public final class OperationValidator {
             if (index > 0 && record.getDigests(index) <= record.getDigests(index - 1)) {
                 throw createError("carried_deletions.digests", "is not ascending at index " + index);
             }
+        }
+    }
+
+    private static void validateUndoneRanges(Schema schema, RowOperation operation) {
+        validateMaximum(
+                "undone_ranges",
+                operation.getUndoneRangesCount(),
+                operation.getRestorePhaseValue() == 0 ? 0 : UndoneRanges.MAX_COUNT);
+        for (UndoneRange range : operation.getUndoneRangesList()) {
+            validateSize("undone_ranges.start_offsets", range.getStartOffsetsCount(), schema.partitionCount());
+            validateSize("undone_ranges.end_offsets", range.getEndOffsetsCount(), schema.partitionCount());
         }
     }
 

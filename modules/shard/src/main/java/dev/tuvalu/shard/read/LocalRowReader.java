@@ -2,6 +2,7 @@ package dev.tuvalu.shard.read;
 
 import dev.tuvalu.api.Token;
 import dev.tuvalu.core.data.KeyBatch;
+import dev.tuvalu.core.data.UndoneRanges;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.NodeContext;
 import dev.tuvalu.shard.ShardCopy;
@@ -117,7 +118,9 @@ public final class LocalRowReader {
                 continue;
             }
             long ageNanos = nowNanos - proof.ageProvedNanos();
-            boolean reflectsToken = readView.reflectsToken(read.getOptions().minToken(), nowNanos);
+            Token token = read.getOptions().minToken();
+            boolean reflectsToken = readView.reflectsToken(token, nowNanos)
+                    && !UndoneRanges.containsToken(readView.undoneRanges(), token);
             if (readView.table() == null) {
                 read.setNetwork(readView.network(), readView.encodedNetwork());
                 read.resolveShard(shard, readView.version(), ageNanos, reflectsToken);

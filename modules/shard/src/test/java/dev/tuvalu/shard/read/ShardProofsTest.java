@@ -72,6 +72,7 @@ class ShardProofsTest {
 
     private static ShardReadView createReadView(long version, long watermark) {
         long[] watermarks = {watermark};
-        return new ShardReadView(version, watermarks, watermarks, 0, 0, List.of(), null, null, ByteString.EMPTY, false);
+        return new ShardReadView(
+                version, watermarks, watermarks, 0, 0, List.of(), null, null, ByteString.EMPTY, false, List.of());
     }
 }

@@ -69,6 +69,10 @@ record RestoreFence(ShardCopy copy, StepBuilder delegate) implements StepBuilder
                     .setStartRowCount(rowCount);
         }
 
+        if (operation.getUndoneRangesCount() > 0) {
+            state.clearUndoneRanges().addAllUndoneRanges(operation.getUndoneRangesList());
+        }
+
         boolean isLast = delegate.buildOperationStep(operation, step);
         if (isLast && operation.getRestoreId() != 0) {
             state.setReceivedRowCount(state.getReceivedRowCount() + RowOperations.countWrittenRows(operation));
