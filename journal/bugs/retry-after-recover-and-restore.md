@@ -8,6 +8,6 @@
 
 **Cost.** After such a loss, the partitions refuse batches until the operator removes `#fingerprints-lost` or the horizon passes, even if no snapshot exists. With running ingest nodes, the retries get `DATA_LOSS` instead.
 
-**Limit.** The repair needs evidence that the entries existed, which a partition has from its first checkpoint on.
+**Limit.** The repair needs evidence that the entries existed, which a partition has from its first checkpoint on. From cluster version 2, [the snapshot has the fingerprints](retry-on-a-restored-cluster.md), so the restore needs no such evidence.
 
 **Test.** `DormantRecoveryIT.retriesAreRefusedAfterTheLossOfEveryShardAndFingerprint`.
