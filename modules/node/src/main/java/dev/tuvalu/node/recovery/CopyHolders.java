@@ -1,6 +1,5 @@
 package dev.tuvalu.node.recovery;
 
-import java.net.ConnectException;
 import com.google.common.net.HostAndPort;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
@@ -9,6 +8,7 @@ import dev.tuvalu.core.proto.Placement;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.transport.NoResponseException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;

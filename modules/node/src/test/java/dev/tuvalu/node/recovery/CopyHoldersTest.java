@@ -1,13 +1,10 @@
 package dev.tuvalu.node.recovery;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.net.SocketTimeoutException;
-import com.google.common.io.Closer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.Member;
@@ -18,7 +15,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class CopyHoldersTest {
     private static final InetAddress HOST = InetAddress.ofLiteral("127.0.0.1");
@@ -69,7 +69,8 @@ final class CopyHoldersTest {
             assertThat(trainers.readCopies(CopyHoldersTest::failRead)).isEmpty();
 
             if (isLiveMember) {
-                assertThatThrownBy(trainers::requireResponsesOfRunningNodes).hasMessageContaining("reach them: trainer-1.");
+                assertThatThrownBy(trainers::requireResponsesOfRunningNodes)
+                        .hasMessageContaining("reach them: trainer-1.");
             } else {
                 assertThatNoException().isThrownBy(trainers::requireResponsesOfRunningNodes);
             }
