@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.core.runtime.EventLoop;
 import java.util.ArrayList;
@@ -13,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeNetworkReadTest {
     private static final int DENSE_SHARD = 1;
@@ -23,6 +23,8 @@ class LargeNetworkReadTest {
     private final Scenario scenario = Scenario.startIdle(new ClusterSpec(2, 2, 2, ClusterSpec.DEFAULT.overrides())
             .withOverrides("cluster.shards=1", "model.dimension=64", "model.hidden_units=512"));
     private final SimulatedNode replica = scenario.cluster.getNode("replica-0");
+    private final ScoreRequest fullRequest =
+            scenario.requests.createFullScoreRequest().build();
 
     @BeforeEach
     void makeDenseNetworkStale() {
@@ -32,9 +34,6 @@ class LargeNetworkReadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A scoring read does not name the dense network that its replica has already fetched",
-            withExceptions = AssertionError.class)
     void laggingReplicaFetchesAnUnchangedNetworkOnce() {
         List<String> largeMessages = new ArrayList<>();
         scenario.network.setMessageListener((_, target, methodName, sizeBytes) -> {
@@ -48,6 +47,19 @@ class LargeNetworkReadTest {
         }
 
         assertThat(largeMessages).hasSizeLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void laggingReplicaScoresWithTheNewNetworkAfterAChange() {
+        List<Float> oldScores = scoreFullRequest(replica);
+        scenario.trainRange(10, 20);
+        scenario.simulator.runFor(ofSeconds(5));
+
+        List<Float> expectedScores = scoreFullRequest(scenario.cluster.getNode("replica-1"));
+
+        assertThat(expectedScores).isNotEqualTo(oldScores);
+        assertThat(scoreFullRequest(replica)).as("fetched").isEqualTo(expectedScores);
+        assertThat(scoreFullRequest(replica)).as("cached").isEqualTo(expectedScores);
     }
 
     /** A read holds 1 MB for the network, so 64 MiB suffice for fewer than 64 at a time. */
@@ -70,5 +82,10 @@ class LargeNetworkReadTest {
         assertThat(errorCodes).containsOnly(ErrorCode.OVERLOADED).hasSizeBetween(REQUEST_COUNT / 2, REQUEST_COUNT - 1);
         assertThat(scenario.scoreCandidates(replica, /* allowStale= */ false).getStale())
                 .isFalse();
+    }
+
+    private List<Float> scoreFullRequest(SimulatedNode node) {
+        var call = scenario.cluster.getClient().scoreCandidates(node, fullRequest);
+        return scenario.cluster.awaitResult(call, Scenario.TIMEOUT).getScoresList();
     }
 }

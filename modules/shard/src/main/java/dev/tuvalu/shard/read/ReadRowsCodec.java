@@ -13,6 +13,7 @@ import java.nio.ShortBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.UnaryOperator;
 
 /** Converts between a {@link RowRead} and the messages of {@link ShardMethods#READ_ROWS}. */
 final class ReadRowsCodec {
@@ -60,13 +61,21 @@ final class ReadRowsCodec {
                 && shards.get(read.getSelectedShards().length() - 1)) {
             request.setHeldNetworkHash(read.getEncodedNetwork().hashCode());
         }
+        FetchedNetworkCache.Entry cached = read.getCachedNetwork();
+        if (cached != null && shards.get(read.getSelectedShards().length() - 1)) {
+            request.setHeldNetworkDigest(cached.digest());
+        }
         return request.build();
     }
 
-    static ReadRowsResponse.Builder omitHeldNetwork(ReadRowsRequest request, ReadRowsResponse.Builder response) {
-        return request.hasHeldNetworkHash() && response.getDenseNetwork().hashCode() == request.getHeldNetworkHash()
-                ? response.clearDenseNetwork()
-                : response;
+    static ReadRowsResponse.Builder omitHeldNetwork(
+            ReadRowsRequest request, ReadRowsResponse.Builder response, UnaryOperator<ByteString> getDigest) {
+        ByteString network = response.getDenseNetwork();
+        boolean isHeld = request.hasHeldNetworkHash()
+                ? network.hashCode() == request.getHeldNetworkHash()
+                : !request.getHeldNetworkDigest().isEmpty()
+                        && getDigest.apply(network).equals(request.getHeldNetworkDigest());
+        return isHeld ? response.clearDenseNetwork() : response;
     }
 
     static void decodeRequest(ReadRowsRequest request, RowRead read, int denseShard, long nowNanos) {
@@ -171,6 +180,12 @@ final class ReadRowsCodec {
             long version = response.getVersions(position++);
             if (!pending.get(shard) || version == NOT_SUPPLIED) {
                 continue;
+            }
+            FetchedNetworkCache.Entry cached = read.getCachedNetwork();
+            if (cached != null
+                    && shard == read.getSelectedShards().length() - 1
+                    && response.getDenseNetwork().isEmpty()) {
+                read.setNetwork(cached.decoded(), cached.encoded());
             }
             if (shard == read.findUserShard()) {
                 read.setDemotions(Longs.toArray(response.getDemotionsList()));

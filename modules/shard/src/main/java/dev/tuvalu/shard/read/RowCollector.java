@@ -60,6 +60,7 @@ final class RowCollector {
     private final Counter peerReads;
     private final Counter dormantKeys;
     private final PeerReadPermits peerReadPermits;
+    private final FetchedNetworkCache fetchedNetworks;
 
     RowCollector(
             NodeContext context,
@@ -89,6 +90,7 @@ final class RowCollector {
         this.keyFetcher =
                 new KeyFetcher(context.getModelLoops().getLast(), cluster, peersByShard, hedgeDelay, diskHedges);
         this.peerReadPermits = new PeerReadPermits(context, peerLoops.size());
+        this.fetchedNetworks = new FetchedNetworkCache(context, cluster);
         this.dormantKeys = Counter.builder("tuvalu.serving.dormant.keys")
                 .description("Dormant keys that a scorer, or a replica with a late disk, read from its peers")
                 .register(context.metrics());
@@ -185,6 +187,9 @@ final class RowCollector {
         }
         peerReads.increment();
         dormantKeys.increment(read.getDormantKeys().cardinality());
+        if (read.getPendingShards().get(context.schema().getDenseShard())) {
+            read.setCachedNetwork(fetchedNetworks.findEntry());
+        }
         PeerLoop peers = selectPeerLoop();
         peers.readCount().incrementAndGet();
         readFromPeers(peers, read, cause -> {
@@ -192,6 +197,7 @@ final class RowCollector {
             permits.release();
             if (read.isComplete()) {
                 localReader.getDormantRows().addRows(read);
+                fetchedNetworks.addNetwork(read);
                 respond.run();
             } else {
                 result.completeExceptionally(createFailure(read, cause));

@@ -50,6 +50,7 @@ public final class RowRead {
     private boolean tokenReflected;
     private @Nullable DenseNetwork network;
     private ByteString encodedNetwork = ByteString.EMPTY;
+    private FetchedNetworkCache.@Nullable Entry cachedNetwork;
 
     public RowRead(Schema schema) {
         this(schema, new KeyBatch(), new RowBatch(schema));
@@ -98,6 +99,7 @@ public final class RowRead {
         ageNanos = 0;
         tokenReflected = true;
         network = null;
+        cachedNetwork = null;
     }
 
     /** Starts a worker's read, for which a peer omits the dense network if it is that of the previous one. */
@@ -211,6 +213,15 @@ public final class RowRead {
     void setNetwork(@Nullable DenseNetwork decoded, ByteString encoded) {
         network = decoded;
         encodedNetwork = encoded;
+    }
+
+    /** Makes a peer omit the dense network if it equals {@code entry}, which the read then uses. */
+    void setCachedNetwork(FetchedNetworkCache.@Nullable Entry entry) {
+        cachedNetwork = entry;
+    }
+
+    FetchedNetworkCache.@Nullable Entry getCachedNetwork() {
+        return cachedNetwork;
     }
 
     long getMinVersion(int shard) {

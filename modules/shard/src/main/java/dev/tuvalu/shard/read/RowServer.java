@@ -1,5 +1,9 @@
 package dev.tuvalu.shard.read;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.protobuf.ByteString;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.LoopFutures;
 import dev.tuvalu.core.runtime.NodeContext;
@@ -17,6 +21,10 @@ public final class RowServer {
     private final LocalRowReader reader;
     private final EventLoop loop;
     private final RowReadPool pool;
+
+    /** By the identity of the encoded network, so each one is hashed once. */
+    private final LoadingCache<ByteString, ByteString> networkDigests =
+            CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(FetchedNetworkCache::computeDigest));
 
     private RowServer(NodeContext context, LocalRowReader reader, EventLoop loop) {
         this.context = context;
@@ -48,7 +56,8 @@ public final class RowServer {
         var result = new CompletableFuture<ReadRowsResponse>();
         Runnable respond = () -> {
             boolean hasLaggingCopy = read.getPendingShards().stream().anyMatch(reader::hasLaggingCopy);
-            result.complete(ReadRowsCodec.omitHeldNetwork(request, ReadRowsCodec.encodeResponse(read, denseShard))
+            result.complete(ReadRowsCodec.omitHeldNetwork(
+                            request, ReadRowsCodec.encodeResponse(read, denseShard), networkDigests::getUnchecked)
                     .setHasLaggingCopy(hasLaggingCopy)
                     .build());
             pool.releaseRead(read);
