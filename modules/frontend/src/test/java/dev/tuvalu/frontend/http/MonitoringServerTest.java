@@ -10,6 +10,9 @@ import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.security.SecuritySettings;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
@@ -103,6 +107,30 @@ class MonitoringServerTest {
                         .as("the probe beside %d idle connections", idleCount)
                         .doesNotThrowAnyException();
             }
+        }
+    }
+
+    /** The server has seen the end of the first connection's input once it has closed the second. */
+    @Test
+    void respondsAfterAHalfCloseAndClosesAConnectionWithoutARequest() throws Exception {
+        var canRespond = new CompletableFuture<Void>();
+        try (var listener = new MonitoringListener(
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty(), _ -> {
+                            canRespond.join();
+                            return new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+                        });
+                var requester = new Socket(InetAddress.getLoopbackAddress(), listener.getPort())) {
+            requester.getOutputStream().write("GET /healthz HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+            requester.shutdownOutput();
+            try (var emptySocket = new Socket(InetAddress.getLoopbackAddress(), listener.getPort())) {
+                emptySocket.shutdownOutput();
+                assertThat(emptySocket.getInputStream().read()).isEqualTo(-1);
+            }
+
+            canRespond.complete(null);
+
+            assertThat(new String(requester.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 200");
         }
     }
 
