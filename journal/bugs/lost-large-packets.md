@@ -6,4 +6,12 @@
 - **Cost:** 18 KiB per failing link and 5 s. Without that interval, the probes kept a replica on a slow link from loading, which `CatchUpTest` showed. A fault that begins within it is detected after it.
 - **Test:** `PartialFailureTest.nodeWhoseLargePacketsAreLostLosesItsWork`.
 - **Rerun:** The gaps on real processes were 2.2 s and 3.0 s, at a load average of 200.
-- **Open:** With that fault among the trainers, another tester, a model, measured 3.2 s. Under its full load, a slow trainer kept a shard for the whole 10 s, perhaps because no standby was current any more. `trainerWhoseLargePacketsToTrainersAreLostLosesItsWork` is expected to fail.
+
+## Among the trainers
+
+- **Found by** another tester, a model. With that fault among the trainers, a slow trainer kept a shard for the whole 10 s. The simulation took 22.2 s.
+- **Cause:** The detector marked the owner after 2.1 s. Its standby still got the small responses with the shard's head, but no step, so it reported a lag, and a slow owner yields only to a current standby.
+  The shard moved after `controller.replica_grace`.
+- **Fix:** An owner whose links to ingest nodes or trainers are broken also yields to a healthy standby that lags, which replays the log. The detector's limits are unchanged, so no further node is suspected.
+- **Cost:** If that standby lagged for another reason, the takeover has a longer replay.
+- **Test:** `PartialFailureTest.trainerWhoseLargePacketsToTrainersAreLostLosesItsWork` failed before the fix. It was not run again on real processes.

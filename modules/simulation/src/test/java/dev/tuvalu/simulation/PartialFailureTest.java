@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failures of some links or threads of a node, which keeps sending heartbeats. All durations are simulated. */
 class PartialFailureTest {
@@ -69,7 +68,6 @@ class PartialFailureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The failover takes over 3 s", withExceptions = AssertionError.class)
     void trainerWhoseLargePacketsToTrainersAreLostLosesItsWork() {
         verifyFailoverWithoutLargePackets(Role.TRAINER, Role.TRAINER);
     }

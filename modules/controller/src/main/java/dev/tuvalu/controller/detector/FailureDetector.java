@@ -53,6 +53,7 @@ public final class FailureDetector {
 
     private Map<String, FailureReason> failureReasons = Map.of();
     private Set<String> slowNames = Set.of();
+    private List<LiveNode> nodesWithBrokenLinks = List.of();
 
     public FailureDetector(ControllerSettings settings) {
         this.settings = settings;
@@ -85,6 +86,7 @@ public final class FailureDetector {
         for (LiveNode node : nodes) {
             node.setHealth(getHealth(node.getName(), nowNanos));
             node.setCutOffFromTrainers(evidence.isCutOffFromTrainers(node));
+            node.setBrokenLinks(nodesWithBrokenLinks.contains(node));
             node.setSlowWork(workTimes.getFailureReason(node) != null);
             if (node.isSlow() && !previousNames.contains(node.getName())) {
                 NodeReport report = node.getReport();
@@ -159,10 +161,10 @@ public final class FailureDetector {
         Map<String, FailureReason> found = new TreeMap<>();
         candidates.forEach(node -> found.compute(
                 node.getName(), (_, _) -> findFailureReason(node, view.getPlacement(), nodes, writers, evidence)));
-        evidence.findCutOffNodes(
-                        Sets.filter(candidates, node -> found.get(node.getName()) != FailureReason.UNRESPONSIVE),
-                        node -> slowNames.contains(node.getName()))
-                .forEach(node -> found.put(node.getName(), FailureReason.UNRESPONSIVE));
+        nodesWithBrokenLinks = evidence.findCutOffNodes(
+                Sets.filter(candidates, node -> found.get(node.getName()) != FailureReason.UNRESPONSIVE),
+                node -> slowNames.contains(node.getName()));
+        nodesWithBrokenLinks.forEach(node -> found.put(node.getName(), FailureReason.UNRESPONSIVE));
         Set<String> blockedNames =
                 Maps.filterValues(found, FailureReason::isBlocking).keySet();
         blockedSinceNanos.keySet().retainAll(blockedNames);

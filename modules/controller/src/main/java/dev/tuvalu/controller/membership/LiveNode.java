@@ -46,6 +46,7 @@ public final class LiveNode {
     private Health health = Health.HEALTHY;
     private boolean isCutOffFromTrainers;
     private boolean hasSlowWork;
+    private boolean hasBrokenLinks;
 
     /** Creates a node that has sent heartbeats without a timeout or a restart for {@code uptime}. */
     public LiveNode(
@@ -117,6 +118,15 @@ public final class LiveNode {
 
     public void setCutOffFromTrainers(boolean isCutOffFromTrainers) {
         this.isCutOffFromTrainers = isCutOffFromTrainers;
+    }
+
+    /** Returns whether the node responds to most observers, but has been cut off from ingest nodes or trainers for about a second. */
+    public boolean hasBrokenLinks() {
+        return hasBrokenLinks;
+    }
+
+    public void setBrokenLinks(boolean hasBrokenLinks) {
+        this.hasBrokenLinks = hasBrokenLinks;
     }
 
     /** Returns whether the node's work has taken much longer than its peers' for seconds, and still does. */

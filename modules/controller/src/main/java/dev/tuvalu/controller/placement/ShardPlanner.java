@@ -231,8 +231,19 @@ public final class ShardPlanner {
                     .findFirst()
                     .or(() -> findRequiredLeaving(holders)
                             .filter(trainer -> !trainer.isSlow() && trainer.hasCurrentCopy(holders.shard)))
+                    .or(() -> findLaggingSuccessor(holders))
                     .ifPresent(standby -> promoteStandby(holders, standby));
         }
+    }
+
+    /** The owner's broken links can be the cause of its standby's lag, which then ends only with a takeover from the log. */
+    private Optional<LiveNode> findLaggingSuccessor(ShardHolders holders) {
+        return holders.listStaying().stream()
+                .filter(trainer -> holders.getOwner().hasBrokenLinks()
+                        && pool.stable().contains(trainer)
+                        && trainer.getCopyState(holders.shard) != LiveNode.CopyState.UNUSABLE
+                        && !trainer.isDegraded())
+                .findFirst();
     }
 
     /** Under light traffic, an owner with a full disk has no backlog and so is not slow. A single failed write moves no shard. */
