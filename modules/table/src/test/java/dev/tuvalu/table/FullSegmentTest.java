@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class FullSegmentTest {
     private static final int SEGMENT_COUNT = 1 << SegmentIndex.SEGMENT_HASH_BITS;
@@ -42,6 +43,24 @@ final class FullSegmentTest {
 
             assertThat(shard.replica.getRowCount()).isEqualTo(maxRowCount);
             assertThat(step.evictedCount()).isEqualTo(50);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A key's segment follows from a public hash, so chosen IDs can fill one",
+            withExceptions = AssertionError.class)
+    void chosenIdsKeepNoOtherNewRowOutOfATableWithFreeCapacity() {
+        try (var shard = new TestShard(
+                TableLayout.MAX_DIMENSION, new TableSettings(SEGMENT_COUNT, 0, 0, UpdateEncoding.ABSOLUTE))) {
+            shard.getEncoder().setRowCapacity(100L * SEGMENT_COUNT);
+            shard.commitStep(
+                    createCollidingKeys((24 << 20) / shard.owner.getLayout().getRowBytes()));
+
+            EncodedStep step = shard.commitStep(TestShard.createKeys(0, 0, 4L * SEGMENT_COUNT))
+                    .columns();
+
+            assertThat(step.evictedCount()).isZero();
         }
     }
 
