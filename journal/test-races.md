@@ -30,7 +30,7 @@ Two memory bounds had become looser and were tightened. It also found six races 
 ## The health check of the examples
 
 `ExamplesIT` asked each role's gRPC health service once, directly after `up`. At a load of 240, a trainer stalled for over 3 s during the start, and took its shards back in the second of that check,
-which got `NOT_SERVING`. The output does not name the node, so that cause is inferred from the logs. The test now waits for `SERVING`.
+which got `NOT_SERVING`. The output does not name the node, so that cause is inferred from the logs. The test waited for `SERVING` until [the cause](bugs/unready-during-a-handover.md) was fixed.
 
 ## The history checker beside other work
 
@@ -45,4 +45,4 @@ Four runs of the two disk schedules then passed, with at most 1.6 s. I changed t
 On an idle machine, with four clusters at once, the trainer's pause took 0.57 to 1.84 s on `3d71592c` and 0.80 to 1.38 s on `9a6c2cbf`, in twelve alternating runs each. Both medians were 1.1 s, against the limit of 3.
 Beside the other schedules it has taken up to 2.6 s, so the margin is small.
 
-Two replaced tests are weaker. `ExamplesIT` accepts a node that is unready for up to a minute after `up`. `SkipHistoryTest`'s shuffle no longer has approvals that cancel skips across long gaps, and masks one bit of the kind and the first gap.
+Two replaced tests are weaker. `ExamplesIT` accepted a node that is unready for up to a minute after `up`, and is strict again. `SkipHistoryTest`'s shuffle no longer has approvals that cancel skips across long gaps, and masks one bit of the kind and the first gap.

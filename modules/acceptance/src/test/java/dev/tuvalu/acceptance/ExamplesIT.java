@@ -3,7 +3,6 @@ package dev.tuvalu.acceptance;
 import static dev.tuvalu.acceptance.ExternalTools.assumeInstalled;
 import static dev.tuvalu.acceptance.ExternalTools.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -11,7 +10,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
@@ -86,11 +84,8 @@ class ExamplesIT {
 
         for (String node : List.of("ingest-0", "trainer-0", "replica-0")) {
             String grpcurl = "grpcurl -plaintext " + getAddress(node);
-            // A node that stalled during the start is briefly unready again while it takes its shards back.
-            await().atMost(Duration.ofMinutes(1))
-                    .untilAsserted(() -> assertThat(runScript(grpcurl + " grpc.health.v1.Health/Check")
-                                    .output())
-                            .contains("\"SERVING\""));
+            assertThat(runScript(grpcurl + " grpc.health.v1.Health/Check").output())
+                    .contains("\"SERVING\"");
             assertThat(runScript(grpcurl + " list").output()).contains("tuvalu.v1.Ingest", "tuvalu.v1.Scoring");
         }
     }

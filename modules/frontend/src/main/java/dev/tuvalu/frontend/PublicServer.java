@@ -20,8 +20,14 @@ import dev.tuvalu.frontend.operation.Operations;
 import dev.tuvalu.frontend.operation.TokenWaits;
 import dev.tuvalu.request.JsonRequests;
 import dev.tuvalu.request.RequestValidator;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.InternalNettyServerCredentials;
 import io.grpc.netty.NettyServerBuilder;
 import io.micrometer.core.instrument.Gauge;
@@ -98,18 +104,34 @@ public final class PublicServer implements AutoCloseable {
         if (ingest != null) {
             admission.staleConnections.detectPauses(ioThreads, ingest);
         }
+        Runnable refreshHealth =
+                () -> grpcServices.updateHealth(services.admin().passesReadinessProbe());
         server = configureTransport(
                         NettyServerBuilder.forAddress(address, InternalNettyServerCredentials.create(negotiator)))
-                .addServices(definitions)
+                .addServices(definitions.stream()
+                        .map(definition -> refreshBeforeHealthCalls(definition, refreshHealth))
+                        .toList())
                 .build();
         grpcServices.updateHealth(false);
-        var _ = ioThreads.scheduleWithFixedDelay(
-                () -> grpcServices.updateHealth(services.admin().passesReadinessProbe()),
-                0,
-                HEALTH_INTERVAL_MILLIS,
-                MILLISECONDS);
+        var _ = ioThreads.scheduleWithFixedDelay(refreshHealth, 0, HEALTH_INTERVAL_MILLIS, MILLISECONDS);
         var _ = timer.scheduleWithFixedDelay(
                 access::pollFile, AccessControl.POLL_SECONDS, AccessControl.POLL_SECONDS, SECONDS);
+    }
+
+    /** The periodic update serves only the health service's watchers, so that a check agrees with {@code /readyz}. */
+    private static ServerServiceDefinition refreshBeforeHealthCalls(
+            ServerServiceDefinition service, Runnable refreshHealth) {
+        if (!service.getServiceDescriptor().getName().equals(HealthGrpc.SERVICE_NAME)) {
+            return service;
+        }
+        return ServerInterceptors.intercept(service, new ServerInterceptor() {
+            @Override
+            public <Q, R> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                refreshHealth.run();
+                return next.startCall(call, headers);
+            }
+        });
     }
 
     /** Binds the port and returns once it accepts connections. The services must already be callable. */

@@ -63,7 +63,7 @@ record NodeAdmin(
         OverviewCollector overviews,
         Supplier<CompletableFuture<ServerFaults>> serverProbe,
         BooleanSupplier readiness,
-        RestartGate gate,
+        BooleanSupplier readinessProbe,
         Supplier<StatusResponse.Builder> status,
         @Nullable ShardStore store,
         @Nullable TrainerNode trainer)
@@ -75,7 +75,7 @@ record NodeAdmin(
 
     @Override
     public boolean passesReadinessProbe() {
-        return isReady() && gate.isOpen();
+        return readinessProbe.getAsBoolean();
     }
 
     @Override

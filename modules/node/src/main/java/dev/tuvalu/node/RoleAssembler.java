@@ -224,9 +224,11 @@ public final class RoleAssembler {
     private NodeAdmin joinCluster(MemberRole role) {
         var detector = new ProblemDetector(context, () -> role.status().get().build());
         var gate = new RestartGate(self, cluster);
+        var grace = new HandoverGrace(self, cluster, context::getNanos, role.readiness());
         var membership = new MembershipClient(unboundContext, cluster, self, coordinators, () -> {
             NodeReport report = completeLoad(role.report().get());
             gate.updateState(report.getLoadedShardsList());
+            var _ = grace.isReadyOrTakingOver();
             return detector.completeReport(report);
         });
         var gracefulShutdown = new GracefulShutdown(context.controlLoop(), membership);
@@ -246,7 +248,7 @@ public final class RoleAssembler {
                 overviews,
                 serverProbe,
                 readiness,
-                gate,
+                () -> !gracefulShutdown.hasStarted() && grace.isReadyOrTakingOver() && gate.isOpen(),
                 role.status(),
                 role.store(),
                 role.trainer());

@@ -139,14 +139,15 @@ public final class NodeProbe {
         return status.getReady();
     }
 
-    /** Asks a coordinator or storage node. One that is read-only passes, because waiting does not free its disk. */
-    private static boolean passesReadinessProbe(LocalNode node, ClientSettings settings) {
-        if (node.monitoringUrl() == null) {
+    /** A storage node that is read-only passes, because waiting does not free its disk. */
+    static boolean passesReadinessProbe(LocalNode node, ClientSettings settings) {
+        String url = node.url() != null ? node.url() : node.monitoringUrl();
+        if (url == null) {
             return true;
         }
         try {
-            var connection = (HttpURLConnection)
-                    URI.create(node.monitoringUrl() + "/readyz").toURL().openConnection(Proxy.NO_PROXY);
+            var connection =
+                    (HttpURLConnection) URI.create(url + "/readyz").toURL().openConnection(Proxy.NO_PROXY);
             connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
             connection.setReadTimeout(Math.toIntExact(settings.readTimeout().toMillis()));
             TrustManagerFactory trustManagers = settings.trustManagers();
@@ -168,7 +169,7 @@ public final class NodeProbe {
         } catch (IOException _) {
             return false;
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("Cannot create a TLS context for " + node.monitoringUrl(), e);
+            throw new IllegalStateException("Cannot create a TLS context for " + url, e);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tuvalu.cli.local;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tuvalu.api.v1.ClusterHealth;
@@ -20,11 +21,15 @@ import java.util.stream.Collectors;
 
 /**
  * One wait for a local cluster to work: every node has been ready, and then the cluster's verdict has no critical reason
- * and no objection to any of the nodes. Not thread-safe.
+ * and no objection to any of the nodes, and they pass their readiness probes. Not thread-safe.
  */
 final class StartupWait {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+
+    /** A working node's probe also waits for the second copies of the shards, which a degraded cluster may never get. */
+    private static final Duration MAX_PROBE_WAIT = Duration.ofSeconds(15);
+
     private static final ImmutableSet<NodeState> PENDING_STATES =
             ImmutableSet.of(NodeState.MISSING, NodeState.UNREACHABLE, NodeState.NOT_READY, NodeState.STOPPING);
 
@@ -46,13 +51,19 @@ final class StartupWait {
     /** Returns the health of the working cluster. Fails as soon as a node exits or is paused. */
     ClusterHealth awaitReady(Duration timeout, Consumer<String> progressListener) throws IOException {
         Duration nextProgress = PROGRESS_INTERVAL;
+        Duration probeDeadline = timeout.minusSeconds(1);
         while (true) {
             List<LocalNode> nodes = checkProcesses();
             // Probing stops at the first node that is not ready, because the nodes need the CPU to start.
             if (nodes.stream().allMatch(this::hasBeenReady)) {
                 ClusterHealth health = NodeProbe.fetchLocalHealth(nodes, settings);
-                if (isWorking(health, nodes) && checkProcesses().equals(nodes)) {
-                    return health;
+                if (isWorking(health, nodes)) {
+                    probeDeadline =
+                            Comparators.min(probeDeadline, stopwatch.elapsed().plus(MAX_PROBE_WAIT));
+                    if ((stopwatch.elapsed().compareTo(probeDeadline) >= 0 || passPublicProbes(nodes))
+                            && checkProcesses().equals(nodes)) {
+                        return health;
+                    }
                 }
             }
             Duration elapsed = stopwatch.elapsed();
@@ -67,6 +78,10 @@ final class StartupWait {
             }
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
+    }
+
+    private boolean passPublicProbes(List<LocalNode> nodes) {
+        return nodes.stream().allMatch(node -> node.url() == null || NodeProbe.passesReadinessProbe(node, settings));
     }
 
     private boolean hasBeenReady(LocalNode node) {
