@@ -24,8 +24,8 @@ A finalization travels in heartbeats, like a removal. Unlike a removal it expire
 A range in the handshake was planned and dropped. The cluster version already decides who may run, and a refusal by the controller can give the reason and exit with 2,
 which a failed handshake cannot. BookKeeper has one authentication name per process, so that name cannot change during an upgrade either. Both are now constants.
 
-One window remains. A paused node of the old release that an operator removes can resume after the finalization, and runs until its next heartbeat is answered. Stored formats
-protect themselves with their versions, but a new field of a message does not.
+A paused node of the old release that an operator removes can resume after the finalization, and runs until its next heartbeat is answered. Stored formats
+protect themselves with their versions, but a new field of a message does not, so [its peers refuse it](bugs/removed-node-after-finalization.md).
 
 A storage node must not change the metadata of a cluster from before versions, so it waits until the placement has one. The controller writes a plan only with a reliable view,
 which it never has while only coordinators and storage nodes run. A coordinator therefore adds the version to an old placement as soon as it reads it.

@@ -7,6 +7,7 @@ import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.ClosedStream;
 import dev.tuvalu.core.runtime.MessageStream;
+import dev.tuvalu.core.runtime.PeerRequirement;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.core.runtime.Transport;
@@ -29,6 +30,7 @@ final class ClusterTransport implements Transport {
     private final Map<String, String> qualifiedNames = new ConcurrentHashMap<>();
     private final List<Runnable> deferredRegistrations = new ArrayList<>();
     private volatile @Nullable String clusterId;
+    private int requiredVersion;
 
     ClusterTransport(Transport transport) {
         this.transport = transport;
@@ -38,6 +40,17 @@ final class ClusterTransport implements Transport {
         clusterId = id;
         deferredRegistrations.forEach(Runnable::run);
         deferredRegistrations.clear();
+    }
+
+    /**
+     * Refuses the peers whose release lacks {@code activeVersion}, such as a node that was removed while it was paused. Their
+     * heartbeats do not use this transport, so they still learn that they must exit.
+     */
+    synchronized void requireClusterVersion(int activeVersion) {
+        if (activeVersion > requiredVersion) {
+            requiredVersion = activeVersion;
+            setPeerRequirement(new PeerRequirement(activeVersion, name -> name.contains("@")));
+        }
     }
 
     @Override
@@ -77,6 +90,11 @@ final class ClusterTransport implements Transport {
         } else {
             transport.registerStream(qualifyMethod(method), acceptor);
         }
+    }
+
+    @Override
+    public void setPeerRequirement(PeerRequirement requirement) {
+        transport.setPeerRequirement(requirement);
     }
 
     private <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> qualifyMethod(RpcMethod<Q, R> method) {

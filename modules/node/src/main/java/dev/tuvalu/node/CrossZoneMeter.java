@@ -8,6 +8,7 @@ import dev.tuvalu.core.cluster.Zones;
 import dev.tuvalu.core.data.EnumNames;
 import dev.tuvalu.core.proto.Member;
 import dev.tuvalu.core.runtime.MessageStream;
+import dev.tuvalu.core.runtime.PeerRequirement;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 import dev.tuvalu.core.runtime.StreamListener;
@@ -89,6 +90,11 @@ final class CrossZoneMeter implements Transport {
     public <Q extends MessageLite, R extends MessageLite> void registerStream(
             RpcMethod<Q, R> method, StreamAcceptor<Q, R> acceptor) {
         transport.registerStream(method, acceptor);
+    }
+
+    @Override
+    public void setPeerRequirement(PeerRequirement requirement) {
+        transport.setPeerRequirement(requirement);
     }
 
     private Counter getCounter(RpcMethod<?, ?> method) {

@@ -92,6 +92,8 @@ public final class RoleAssembler {
         this.cluster = new Cluster(crossZoneMeter);
         cluster.addListener(() -> crossZoneMeter.updateMembers(
                 getCluster().getView().getPlacement().getMembersList()));
+        cluster.addListener(
+                () -> transport.requireClusterVersion(getCluster().getView().getClusterVersion()));
     }
 
     public Cluster getCluster() {

@@ -178,6 +178,7 @@ public final class SimulatedNode {
 
     private void startRole(SimulatedProcess started) {
         zone = Zones.readZone(started.getContext().config());
+        started.setMaxClusterVersion(release.getMaxClusterVersion());
         var assembler = new RoleAssembler(
                 started.getContext(),
                 member.toBuilder().setZone(zone).setRelease(release).build(),

@@ -22,7 +22,6 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster version during an upgrade from a release with version 1 to one with versions 1 and 2. */
 class UpgradeTest {
@@ -65,9 +64,6 @@ class UpgradeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only a controller's response or plan tells a node that the cluster's version is too new",
-            withExceptions = AssertionError.class)
     void removedNodeOfTheOldReleaseReceivesNoStepAfterFinalization() {
         SimulatedNode paused = cluster.getNode("replica-1");
         restartNodes(

@@ -30,6 +30,7 @@ public final class SimulatedProcess {
 
     private final Simulator simulator;
     private final String name;
+    private int maxClusterVersion = Integer.MAX_VALUE;
     private Config config;
     private final int dataLoopCount;
     private final Consumer<SimulatedProcess> main;
@@ -58,6 +59,15 @@ public final class SimulatedProcess {
 
     public Storage getStorage() {
         return getIncarnation().storage();
+    }
+
+    /** Returns the highest cluster version of the process's release, which its connections declare. */
+    int getMaxClusterVersion() {
+        return maxClusterVersion;
+    }
+
+    public void setMaxClusterVersion(int version) {
+        maxClusterVersion = version;
     }
 
     /** Returns whether the process exists, paused or not. */

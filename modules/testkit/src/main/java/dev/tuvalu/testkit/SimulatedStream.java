@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.MessageLite;
 import dev.tuvalu.core.runtime.ClosedStream;
 import dev.tuvalu.core.runtime.MessageStream;
+import dev.tuvalu.core.runtime.PeerRequirement;
 import dev.tuvalu.core.runtime.StreamListener;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,7 +22,7 @@ final class SimulatedStream<S extends MessageLite, R> implements MessageStream<S
     private static final int MAX_ATTEMPTS = 10;
 
     /** What both ends of a stream share. While {@code isDropped}, every message is lost. */
-    record Channel(SimulatedNetwork network, String methodName, BooleanSupplier isDropped) {}
+    record Channel(SimulatedNetwork network, String methodName, int openerMaxVersion, BooleanSupplier isDropped) {}
 
     private final Channel channel;
     private final String address;
@@ -46,6 +47,10 @@ final class SimulatedStream<S extends MessageLite, R> implements MessageStream<S
     void bindTransport(SimulatedTransport owner) {
         transport = owner;
         owner.getStreams().add(this);
+    }
+
+    boolean isRefused(PeerRequirement requirement) {
+        return requirement.isRefused(channel.openerMaxVersion(), channel.methodName());
     }
 
     void setListener(StreamListener<R> newListener) {

@@ -6,6 +6,7 @@ import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.ClosedStream;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.runtime.MessageStream;
+import dev.tuvalu.core.runtime.PeerRequirement;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.StreamListener;
 import dev.tuvalu.core.runtime.Transport;
@@ -28,6 +29,7 @@ final class SimulatedTransport implements Transport {
         final String target;
         final RpcMethod<Q, R> method;
         final Q request;
+        final int callerMaxVersion = getMaxClusterVersion();
         final CompletableFuture<R> result = new CompletableFuture<>();
 
         Call(String target, RpcMethod<Q, R> method, Q request) {
@@ -66,6 +68,7 @@ final class SimulatedTransport implements Transport {
     private final Map<String, StreamAcceptor<?, ?>> acceptors = new HashMap<>();
     private final Set<SimulatedStream<?, ?>> streams = new LinkedHashSet<>();
     private final Set<Call<?, ?>> incomingCalls = new LinkedHashSet<>();
+    private PeerRequirement peerRequirement = PeerRequirement.NONE;
 
     SimulatedTransport(SimulatedNetwork network, String address, SimulatedEventLoop ioLoop) {
         this.network = network;
@@ -112,7 +115,7 @@ final class SimulatedTransport implements Transport {
             return new ClosedStream<>();
         }
         var channel = new SimulatedStream.Channel(
-                network, method.name(), () -> network.isRequestDropped(address, firstMessage));
+                network, method.name(), getMaxClusterVersion(), () -> network.isRequestDropped(address, firstMessage));
         var clientEnd = new SimulatedStream<Q, R>(channel, address);
         var serverEnd = new SimulatedStream<R, Q>(channel, target);
         clientEnd.setPeer(serverEnd);
@@ -138,6 +141,19 @@ final class SimulatedTransport implements Transport {
         }
     }
 
+    @Override
+    public void setPeerRequirement(PeerRequirement requirement) {
+        peerRequirement = requirement;
+        streams.stream()
+                .filter(stream -> stream.isRefused(requirement))
+                .toList()
+                .forEach(stream -> stream.close(PeerRequirement.REFUSAL_MESSAGE));
+    }
+
+    private int getMaxClusterVersion() {
+        return network.getProcess(address).getMaxClusterVersion();
+    }
+
     EventLoop getIoLoop() {
         return ioLoop;
     }
@@ -159,6 +175,10 @@ final class SimulatedTransport implements Transport {
             RpcMethod<Q, R> method, Q firstMessage, SimulatedStream<R, Q> stream) {
         stream.bindTransport(this);
         ioLoop.execute(() -> {
+            if (stream.isRefused(peerRequirement)) {
+                stream.close(PeerRequirement.REFUSAL_MESSAGE);
+                return;
+            }
             var acceptor = (StreamAcceptor<Q, R>) acceptors.get(method.name());
             stream.setListener(
                     acceptor == null
@@ -186,6 +206,9 @@ final class SimulatedTransport implements Transport {
 
     @SuppressWarnings("unchecked") // A method's name determines its message types.
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> invokeHandler(Call<Q, R> call) {
+        if (peerRequirement.isRefused(call.callerMaxVersion, call.method.name())) {
+            return CompletableFuture.failedFuture(call.createFailure(PeerRequirement.REFUSAL_MESSAGE));
+        }
         var handler = (Function<Q, CompletableFuture<R>>) handlers.get(call.method.name());
         if (handler == null) {
             return CompletableFuture.failedFuture(call.createFailure("No handler"));

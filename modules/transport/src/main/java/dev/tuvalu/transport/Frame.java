@@ -2,6 +2,7 @@ package dev.tuvalu.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.base.Enums;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -102,8 +103,12 @@ record Frame(long callId, String label, MessageLite message) {
             if (label.isEmpty()) {
                 return parseMessage(parser);
             }
-            throw new TuvaluException(
-                    ErrorCode.valueOf(label), parseMessage(StringValue.parser()).getValue());
+            String text = parseMessage(StringValue.parser()).getValue();
+            ErrorCode code = Enums.getIfPresent(ErrorCode.class, label).orNull();
+            // A newer release can send a code that this one lacks, so the outcome is unknown.
+            throw code == null
+                    ? new TuvaluException(ErrorCode.UNAVAILABLE, label + ": " + text)
+                    : new TuvaluException(code, text);
         }
     }
 }

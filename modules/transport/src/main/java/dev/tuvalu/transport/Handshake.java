@@ -19,7 +19,6 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +26,14 @@ import org.jspecify.annotations.Nullable;
  * Connection}. Its messages have fixed sizes, so an unauthenticated peer cannot make this node allocate a frame.
  *
  * <pre>
- * client to server  greeting: "TUVA", int32 protocol version, uint8 index into TRAFFIC_CLASSES, 32 random bytes
+ * client to server  greeting: "TUVA", int32 protocol version, uint8 selector, 32 random bytes
  * server to client  greeting, with the client's traffic class
  * client to server  HMAC-SHA256(secret, "client" + client's greeting + server's greeting)
  * server to client  HMAC-SHA256(secret, "server" + client's greeting + server's greeting), or zeros as a refusal
  * </pre>
  *
- * The server proves itself last, so that an unauthenticated client obtains nothing to test guesses of the secret
+ * The selector is the index into TRAFFIC_CLASSES, plus their number times one less than the highest cluster version of the
+ * client's release. A server that supports only version 1 uses the remainder. The server proves itself last, so that an unauthenticated client obtains nothing to test guesses of the secret
  * against.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The void promise reports a failed write to the pipeline.
@@ -57,10 +57,16 @@ final class Handshake extends ByteToMessageDecoder {
             ImmutableList.of(TrafficClass.CONTROL, TrafficClass.STREAM, TrafficClass.BULK);
     private static final SecureRandom RANDOM = new SecureRandom();
 
+    /** Creates the handler of an authenticated connection, whose client supports no cluster version above {@code clientMaxVersion}. */
+    interface ConnectionFactory {
+        ChannelHandler createConnection(TrafficClass trafficClass, int clientMaxVersion);
+    }
+
     private final HashFunction hmac;
     private final boolean client;
-    private final Function<TrafficClass, ChannelHandler> connectionFactory;
+    private final ConnectionFactory connectionFactory;
     private TrafficClass trafficClass;
+    private int clientMaxVersion;
     private byte[] ownGreeting = new byte[0];
     private byte[] peerGreeting = new byte[0];
     private @Nullable Future<?> timer;
@@ -69,19 +75,22 @@ final class Handshake extends ByteToMessageDecoder {
             HashFunction hmac,
             boolean client,
             TrafficClass trafficClass,
-            Function<TrafficClass, ChannelHandler> connectionFactory) {
+            int clientMaxVersion,
+            ConnectionFactory connectionFactory) {
+        this.clientMaxVersion = clientMaxVersion;
         this.hmac = hmac;
         this.client = client;
         this.trafficClass = trafficClass;
         this.connectionFactory = connectionFactory;
     }
 
-    static Handshake createForClient(HashFunction hmac, TrafficClass trafficClass, ClientConnection connection) {
-        return new Handshake(hmac, true, trafficClass, _ -> connection);
+    static Handshake createForClient(
+            HashFunction hmac, TrafficClass trafficClass, int maxVersion, ClientConnection connection) {
+        return new Handshake(hmac, true, trafficClass, maxVersion, (_, _) -> connection);
     }
 
-    static Handshake createForServer(HashFunction hmac, Function<TrafficClass, ChannelHandler> connectionFactory) {
-        return new Handshake(hmac, false, TrafficClass.CONTROL, connectionFactory);
+    static Handshake createForServer(HashFunction hmac, ConnectionFactory connectionFactory) {
+        return new Handshake(hmac, false, TrafficClass.CONTROL, 1, connectionFactory);
     }
 
     @Override
@@ -123,10 +132,11 @@ final class Handshake extends ByteToMessageDecoder {
             throw new ProtocolException("the peer is not a Tuvalu node, or its security.tls.enabled differs");
         }
         int version = greeting.readInt();
-        int classIndex = greeting.readUnsignedByte();
+        int selector = greeting.readUnsignedByte();
         if (!client) {
             // The response precedes the version check, so that the client can report both versions too.
-            trafficClass = TRAFFIC_CLASSES.get(classIndex % TRAFFIC_CLASSES.size());
+            trafficClass = TRAFFIC_CLASSES.get(selector % TRAFFIC_CLASSES.size());
+            clientMaxVersion = 1 + selector / TRAFFIC_CLASSES.size();
             sendGreeting(context);
         }
         if (version != PROTOCOL_VERSION) {
@@ -149,7 +159,7 @@ final class Handshake extends ByteToMessageDecoder {
         if (!valid) {
             throw new ProtocolException("the peer has a different cluster secret (security.secret_file)");
         }
-        context.pipeline().replace(this, null, connectionFactory.apply(trafficClass));
+        context.pipeline().replace(this, null, connectionFactory.createConnection(trafficClass, clientMaxVersion));
     }
 
     private void sendGreeting(ChannelHandlerContext context) {
@@ -158,7 +168,7 @@ final class Handshake extends ByteToMessageDecoder {
         ownGreeting = ByteBuffer.allocate(GREETING_BYTES)
                 .putInt(MAGIC)
                 .putInt(PROTOCOL_VERSION)
-                .put((byte) TRAFFIC_CLASSES.indexOf(trafficClass))
+                .put((byte) (TRAFFIC_CLASSES.indexOf(trafficClass) + TRAFFIC_CLASSES.size() * (clientMaxVersion - 1)))
                 .put(nonce)
                 .array();
         sendBytes(context, ownGreeting);

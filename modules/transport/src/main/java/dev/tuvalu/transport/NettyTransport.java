@@ -7,8 +7,10 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.MessageLite;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.runtime.ClosedStream;
 import dev.tuvalu.core.runtime.MessageStream;
+import dev.tuvalu.core.runtime.PeerRequirement;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 import dev.tuvalu.core.runtime.StreamListener;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -59,10 +62,20 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     private final Map<TrafficClass, TrafficCounters> counters =
             Maps.toMap(EnumSet.allOf(TrafficClass.class), _ -> new TrafficCounters());
     private final AnonymousMemory anonymousMemory = new AnonymousMemory();
+    private final Set<ServerConnection> acceptedConnections = ConcurrentHashMap.newKeySet();
+    private final int maxClusterVersion;
+    private volatile PeerRequirement peerRequirement = PeerRequirement.NONE;
     private volatile boolean closed;
 
-    private NettyTransport(String listenHost, String host, int port, SecuritySettings security, int ioThreadCount)
+    NettyTransport(
+            String listenHost,
+            String host,
+            int port,
+            SecuritySettings security,
+            int ioThreadCount,
+            int maxClusterVersion)
             throws IOException {
+        this.maxClusterVersion = maxClusterVersion;
         hmac = Hashing.hmacSha256(security.readClusterSecret().getBytes(UTF_8));
         sockets = new Sockets(security.tls(), ioThreadCount);
         try {
@@ -83,7 +96,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     public static NettyTransport start(
             String listenHost, String host, int port, SecuritySettings security, int ioThreadCount) {
         try {
-            return new NettyTransport(listenHost, host, port, security, ioThreadCount);
+            return new NettyTransport(listenHost, host, port, security, ioThreadCount, ClusterVersions.MAX_VERSION);
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
@@ -133,6 +146,12 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
     public <Q extends MessageLite, R extends MessageLite> void registerStream(
             RpcMethod<Q, R> method, StreamAcceptor<Q, R> acceptor) {
         methods.registerAcceptor(method, acceptor);
+    }
+
+    @Override
+    public void setPeerRequirement(PeerRequirement requirement) {
+        peerRequirement = requirement;
+        acceptedConnections.forEach(ServerConnection::closeIfRefused);
     }
 
     /** Registers the counters {@code tuvalu.transport.sent}, {@code received} and {@code rejected}. */
@@ -208,7 +227,7 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
                 connection.loop,
                 peer,
                 channel -> channel.pipeline()
-                        .addLast(Handshake.createForClient(hmac, route.trafficClass(), connection))
+                        .addLast(Handshake.createForClient(hmac, route.trafficClass(), maxClusterVersion, connection))
                         .addLast(new CloseHandler(closeListener)),
                 error -> closeListener.accept(CloseHandler.describeError(error)));
         return connection;
@@ -219,9 +238,13 @@ public final class NettyTransport implements Transport, MeterBinder, AutoCloseab
             var _ = channel.close();
         });
         channel.pipeline()
-                .addLast(Handshake.createForServer(hmac, trafficClass -> {
+                .addLast(Handshake.createForServer(hmac, (trafficClass, peerMaxVersion) -> {
                     account.close();
-                    return new ServerConnection(channel, getCounters(trafficClass), methods);
+                    var connection = new ServerConnection(
+                            channel, getCounters(trafficClass), methods, peerMaxVersion, () -> peerRequirement);
+                    acceptedConnections.add(connection);
+                    var _ = channel.closeFuture().addListener(_ -> acceptedConnections.remove(connection));
+                    return connection;
                 }))
                 .addLast(new CloseHandler(_ -> account.close()));
         account.addBytes(HANDSHAKE_BYTES);

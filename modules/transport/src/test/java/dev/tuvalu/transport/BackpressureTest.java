@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.BytesValue;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.core.runtime.PeerRequirement;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 import io.netty.buffer.ByteBuf;
@@ -69,7 +70,8 @@ class BackpressureTest extends TransportFixture {
         var methods = new MethodRegistry();
         methods.registerHandler(FETCH, _ -> CompletableFuture.completedFuture(LARGE_MESSAGE));
         var channel = new EmbeddedChannel();
-        channel.pipeline().addLast(new ServerConnection(channel, new TrafficCounters(), methods));
+        channel.pipeline()
+                .addLast(new ServerConnection(channel, new TrafficCounters(), methods, 1, () -> PeerRequirement.NONE));
         channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
         return channel;
     }

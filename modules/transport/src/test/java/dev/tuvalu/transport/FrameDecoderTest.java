@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.StringValue;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -19,6 +22,20 @@ import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 
 class FrameDecoderTest {
+    @Test
+    void failureWithTheCodeOfANewerReleaseIsUnavailableAndKeepsItsMessage() {
+        List<Frame.Received> received = new ArrayList<>();
+        new FrameDecoder(received::add)
+                .decodeBytes(
+                        Unpooled.wrappedBuffer(encodeFrame(new Frame(1, "NEW_CODE", StringValue.of("the reason")))));
+
+        assertThatThrownBy(() -> received.getFirst().parseResponse(BytesValue.parser()))
+                .hasMessage("NEW_CODE: the reason")
+                .isInstanceOfSatisfying(
+                        TuvaluException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+
     @Property(tries = 200, seed = "1")
     void decodesFramesThatAreSplitAtAnyByte(
             @ForAll @Size(max = 10) List<byte[]> payloads, @ForAll @IntRange(min = 1, max = 100) int chunkBytes) {

@@ -3,7 +3,9 @@ package dev.tuvalu.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.BytesValue;
+import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.core.runtime.MessageStream;
+import dev.tuvalu.core.runtime.PeerRequirement;
 import dev.tuvalu.core.runtime.RpcMethod;
 import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 import dev.tuvalu.core.runtime.StreamListener;
@@ -67,6 +69,33 @@ class StreamTest extends TransportFixture {
             assertThat(serverEvents.events.take()).isEqualTo(sizeBytes);
         }
         assertThat(serverEvents.events.take()).isEqualTo("finished");
+    }
+
+    @Test
+    void requirementEndsTheStreamsAndCallsOfAnOlderReleaseOnly() throws Exception {
+        NettyTransport oldClient = startTransportOfRelease(1);
+        var heartbeat = createMethod("Heartbeat", TrafficClass.CONTROL);
+        server.register(heartbeat, CompletableFuture::completedFuture);
+        openStream(oldClient);
+        assertThat(serverEvents.events.take()).isEqualTo(0);
+        MessageStream<BytesValue> currentStream = openStream(startTransportOfRelease(2));
+        assertThat(serverEvents.events.take()).isEqualTo(0);
+
+        server.setPeerRequirement(new PeerRequirement(2, name -> !name.equals("Heartbeat")));
+
+        assertThat(clientEvents.events.take()).isInstanceOf(String.class);
+        assertThat(serverEvents.events.take()).isInstanceOf(String.class);
+        currentStream.send(createMessage(7));
+        assertThat(serverEvents.events.take()).isEqualTo(7);
+        NettyTransport secondOldClient = startTransportOfRelease(1);
+        openStream(secondOldClient);
+        assertThat(clientEvents.events.take()).isEqualTo(PeerRequirement.REFUSAL_MESSAGE);
+        assertFailure(
+                callEcho(secondOldClient, server.getAddress()), ErrorCode.UNAVAILABLE, PeerRequirement.REFUSAL_MESSAGE);
+        assertThat(oldClient
+                        .call(server.getAddress(), heartbeat, SMALL_MESSAGE, LONG_TIMEOUT)
+                        .get())
+                .isEqualTo(SMALL_MESSAGE);
     }
 
     @Test

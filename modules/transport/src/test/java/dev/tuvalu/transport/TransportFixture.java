@@ -13,6 +13,7 @@ import dev.tuvalu.core.runtime.RpcMethod.TrafficClass;
 import dev.tuvalu.core.security.SecretFiles;
 import dev.tuvalu.core.security.SecuritySettings;
 import dev.tuvalu.core.security.TlsSettings;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,6 +77,16 @@ abstract class TransportFixture {
         var security = new SecuritySettings(Optional.of(secretFile), Optional.empty(), tls);
         NettyTransport transport = NettyTransport.start("127.0.0.1", port, security, 1);
         transport.register(ECHO, CompletableFuture::completedFuture);
+        transports.add(transport);
+        return transport;
+    }
+
+    /** Starts the transport of a release that supports no cluster version above {@code maxClusterVersion}. */
+    NettyTransport startTransportOfRelease(int maxClusterVersion) throws IOException {
+        Path secretFile = directory.resolve("secret");
+        SecretFiles.createSecretIfAbsent(secretFile);
+        var security = new SecuritySettings(Optional.of(secretFile), Optional.empty(), Optional.empty());
+        var transport = new NettyTransport("127.0.0.1", "127.0.0.1", 0, security, 1, maxClusterVersion);
         transports.add(transport);
         return transport;
     }

@@ -33,4 +33,7 @@ public interface Transport {
 
     <Q extends MessageLite, R extends MessageLite> void registerStream(
             RpcMethod<Q, R> method, StreamAcceptor<Q, R> acceptor);
+
+    /** Closes the streams that {@code requirement} refuses, and from now on fails such calls with {@code UNAVAILABLE}. */
+    void setPeerRequirement(PeerRequirement requirement);
 }
