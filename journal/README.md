@@ -79,6 +79,7 @@ the [manual](../README.md#documentation) describes the present. The testers that
 - [Training past a stalled shard](stalled-shard.md)
 - [A late trainer was ready without a standby](late-trainer.md)
 - [The internal transport](transport.md)
+- [A review of the listeners, and of chosen IDs](listener-review.md)
 - [The public server](public-server.md)
 - [Overload and the memory of the public port](overload.md)
 - [Memory that legal input takes](decoded-memory.md)
