@@ -11,5 +11,8 @@
 **Open.** The command still exits after any removal or repair, and in a cluster with a checkpoint of an earlier release. Its error names the remedy. Only the incarnation distinguishes a copy,
 and it also changes with a restart of the coordinators and with a repair. With it in the marker, a removed or lost offset would go undetected, and the partition would be trained twice.
 
+Two further designs were rejected by reasoning. The time of the latest removal would prove that a later commit is another cluster's, but a wrong clock would then turn this failure into a silent second training.
+A count of known partitions in another source's state would have to be written before each new source, in a race with that source's owner, and a new group has no other source.
+
 **Tests.** `PollLoopTest.copyThatHasRemovedNoSourceIgnoresTheCommitOfItsOriginal`, `SourceOffsetsTest.listIsExhaustiveUntilASourceIsRemoved` and `FingerprintEditorTest.sourceListIsNotExhaustiveAfterARepair`.
 `ConsumedTopicTest.copyDoesNotTakeTheCommitOfItsOriginalForItsOwn` is expected to fail.

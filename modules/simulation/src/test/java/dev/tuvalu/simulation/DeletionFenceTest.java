@@ -11,6 +11,7 @@ import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.core.runtime.EventLoop;
+import dev.tuvalu.ingest.source.FenceDelays;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,11 +22,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A connector whose record of deletions is outdated cannot create a deleted row again. Each batch has its own source. */
+/** A connector whose record of deletions is outdated cannot create a deleted row again. Each batch has its own source, unless it names one. */
 class DeletionFenceTest {
+    /** A connector's time from its barrier to its batch. A deletion without a delay takes less. */
+    private static final Duration READ_DURATION = Duration.ofSeconds(1);
+
     private LifecycleFixture fixture;
     private Scenario scenario;
     private SimulatedModel model;
@@ -167,29 +171,17 @@ class DeletionFenceTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A deletion whose IDs are too many to send to every partition is a general fence",
-            withExceptions = AssertionError.class)
-    void bulkDeletionFencesOnlyItsIdsWith32Partitions(@TempDir Path directory) {
-        fixture = new LifecycleFixture(directory, "cluster.partitions=32", "cluster.shards=1");
+    /**
+     * Follows {@code consume}, which reads the record after each fence and exits once it no longer covers the batch's time. A deletion
+     * starts between each read and its batch. It names an ID of that batch or, with 32 partitions, too many IDs to send to each.
+     */
+    @ParameterizedTest
+    @CsvSource({"3, 20000, 0", "32, 33000, 1000000"})
+    void batchIsSavedBeforeAStreamOfDeletionsTruncatesTheRecord(
+            int partitionCount, int callIdCount, long firstBatchId, @TempDir Path directory) {
+        fixture = new LifecycleFixture(directory, "cluster.partitions=" + partitionCount, "cluster.shards=1");
         scenario = fixture.scenario;
-        String token = fixture.createModel().createBarrier();
-
-        fixture.deleteUsers(10, 33_010);
-
-        assertThat(isFenced(sendEvent(2, token))).isFalse();
-    }
-
-    /** Follows {@code consume}, which reads the record after each fence and exits once it no longer covers the batch's time. */
-    @Test
-    @ExpectedToFail(
-            value =
-                    "Each deletion that names an ID of a batch fences it again, until the record of deletions is truncated",
-            withExceptions = AssertionError.class)
-    void batchIsSavedBeforeAStreamOfDeletionsTruncatesTheRecord() {
-        int callIdCount = 20_000;
-        long[] batchIds = LongStream.range(0, 6).map(call -> call * callIdCount).toArray();
+        model = fixture.createModel();
         long batchUnixMillis = scenario.cluster
                 .getNode("ingest-0")
                 .getProcess()
@@ -202,14 +194,75 @@ class DeletionFenceTest {
             var recorded =
                     DeletionSet.fromRecord(model.readLifecycle(0, token, 0).getDeletions());
             assertThat(recorded.getTruncatedTimestamp()).isLessThan(batchUnixMillis);
-            long[] retainedIds = LongStream.of(batchIds)
+            long[] retainedIds = LongStream.range(0, 6)
+                    .map(call -> firstBatchId + call * callIdCount)
                     .filter(id -> recorded.findTimestamp("user", id) == 0)
                     .toArray();
-            fixture.deleteUsers(firstId, firstId + callIdCount);
-            if (retainedIds.length == 0 || !isFenced(sendEvents(token, retainedIds))) {
+            CompletableFuture<Token> deletion = scenario.traffic.deleteRows(
+                    "user",
+                    LongStream.range(firstId, firstId + callIdCount).boxed().toList());
+            scenario.simulator.runFor(READ_DURATION);
+            boolean isFenced = isFenced(sendBatch("consumer", token, scenario.requests.createBatch(retainedIds)));
+            scenario.cluster.awaitResult(deletion, Scenario.TIMEOUT);
+            if (!isFenced) {
                 return;
             }
         }
+    }
+
+    @Test
+    void batchOfAStarvedSourcePrecedesTheDelayedDeletion() {
+        String token = starveSource();
+
+        CompletableFuture<Token> deletion = scenario.traffic.deleteRows("clip", List.of(7L));
+        scenario.simulator.runFor(Duration.ofMillis(300));
+        assertThat(deletion).isNotDone();
+        assertThat(isFenced(sendBatch("consumer", token, scenario.requests.createBatch(7))))
+                .isFalse();
+        scenario.cluster.awaitResult(deletion, Duration.ofSeconds(1));
+
+        assertThat(scenario.readClip(
+                                scenario.cluster.getNode("replica-0"), 7, Token.parse(model.createBarrier(), "barrier"))
+                        .getPresentList())
+                .containsExactly(false);
+    }
+
+    @Test
+    void sourceThatDoesNotReturnDelaysEachDeletionOnceUntilItCountsAsStopped() {
+        assertThat(isFenced(sendBatch("consumer", initialToken, scenario.requests.createBatch(1))))
+                .isFalse();
+        fixture.deleteUsers(1, 2);
+        SendEventsRequest.Builder second = scenario.requests.createBatch(1);
+        second.getSourceBuilder().setStartOffset(1);
+        assertThat(isFenced(sendBatch("consumer", initialToken, second))).isTrue();
+        scenario.cluster.awaitResult(scenario.traffic.deleteRows("user", List.of(2L)), READ_DURATION);
+        scenario.simulator.runFor(Duration.ofSeconds(2));
+
+        for (long id = 3; id < 6; id++) {
+            CompletableFuture<Token> deletion = scenario.traffic.deleteRows("user", List.of(id));
+            scenario.simulator.runFor(FenceDelays.MAX_DELAY);
+            assertThat(deletion).isNotDone();
+            scenario.cluster.awaitResult(deletion, READ_DURATION);
+        }
+        scenario.simulator.runFor(FenceDelays.RETENTION);
+
+        scenario.cluster.awaitResult(scenario.traffic.deleteRows("user", List.of(6L)), READ_DURATION);
+    }
+
+    @Test
+    void delayedDeletionCompletesAfterATakeover() {
+        var _ = starveSource();
+        CompletableFuture<Token> deletion = scenario.traffic.deleteRows("user", List.of(7L));
+        scenario.simulator.runFor(Duration.ofMillis(300));
+        assertThat(deletion).isNotDone();
+
+        scenario.crashNodes(Role.INGEST);
+        scenario.restartNodes(Role.INGEST);
+
+        scenario.cluster.awaitResult(deletion, Scenario.TIMEOUT);
+        var recorded = DeletionSet.fromRecord(
+                model.readLifecycle(0, model.createBarrier(), 0).getDeletions());
+        assertThat(recorded.findTimestamp("user", 7)).isPositive();
     }
 
     @Test
@@ -245,6 +298,17 @@ class DeletionFenceTest {
         assertOnlyInitialTokenIsFenced();
     }
 
+    /** Has two batches of the source "consumer" refused, and returns a later token. */
+    private String starveSource() {
+        for (long id = 1; id <= 2; id++) {
+            String token = model.createBarrier();
+            fixture.deleteUsers(id, id + 1);
+            assertThat(isFenced(sendBatch("consumer", token, scenario.requests.createBatch(id))))
+                    .isTrue();
+        }
+        return model.createBarrier();
+    }
+
     private void assertOnlyInitialTokenIsFenced() {
         assertThat(isFenced(sendEvent(1, initialToken))).isTrue();
         assertThat(isFenced(sendEvent(1, model.createBarrier()))).isFalse();
@@ -264,10 +328,15 @@ class DeletionFenceTest {
     }
 
     private CompletableFuture<TokenResponse> sendBatch(String observedToken, SendEventsRequest.Builder request) {
+        return sendBatch("source-" + sourceCount++, observedToken, request);
+    }
+
+    private CompletableFuture<TokenResponse> sendBatch(
+            String sourceName, String observedToken, SendEventsRequest.Builder request) {
         request.clearBatchId()
                 .getSourceBuilder()
-                .setName("source-" + sourceCount++)
-                .setEndOffset(1)
+                .setName(sourceName)
+                .setEndOffset(request.getSource().getStartOffset() + 1)
                 .setObservedToken(observedToken);
         return scenario.cluster
                 .drawNode(Role.INGEST)

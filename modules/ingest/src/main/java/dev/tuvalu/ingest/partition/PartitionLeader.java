@@ -17,6 +17,7 @@ import dev.tuvalu.ingest.deduplication.FingerprintHistory;
 import dev.tuvalu.ingest.deduplication.FingerprintRestores;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.AppendBatchResponse;
+import dev.tuvalu.ingest.source.FenceDelays;
 import dev.tuvalu.ingest.source.SourceFences;
 import dev.tuvalu.ingest.source.SourceHistory;
 import dev.tuvalu.log.LogWriter;
@@ -63,6 +64,7 @@ public final class PartitionLeader {
     private final DuplicateDetector duplicates;
     private final PartitionBudgets budgets;
     private final SourceFences fences;
+    private final FenceDelays fenceDelays;
     private final SourceHistory sourceHistory;
     private final FingerprintHistory fingerprintHistory;
     private final FingerprintCheckpointer checkpointer;
@@ -97,6 +99,7 @@ public final class PartitionLeader {
         this.writer = recovered.writer();
         this.state = recovered.state();
         this.fences = new SourceFences(state.getEndOffset(), context.schema());
+        this.fenceDelays = new FenceDelays(scope);
         this.sourceHistory = new SourceHistory(
                 state.sources(), state.getEndOffset(), context.settings().maxPartitionBacklogBytes(), scope.getNanos());
         this.fingerprintHistory = new FingerprintHistory(
@@ -177,7 +180,12 @@ public final class PartitionLeader {
             return confirmLeadership(CompletableFuture.completedFuture(FENCED_RESPONSE));
         }
         if (fences.isFenced(request)) {
+            fenceDelays.recordRefusal(request);
             return CompletableFuture.completedFuture(FENCED_RESPONSE);
+        }
+        CompletableFuture<Void> delay = fenceDelays.admitRequest(request);
+        if (delay != null) {
+            return delay.thenCompose(_ -> commitBatch(request));
         }
         TuvaluException mismatch = state.sources().checkOffsets(request.getExpectedSourcesList());
         if (mismatch != null) {
@@ -204,6 +212,7 @@ public final class PartitionLeader {
         writer.close();
         uncommitted.failBatches(cause);
         leaderClock.failWaits(cause);
+        fenceDelays.failDelay(cause);
         if (requestedHead != null) {
             requestedHead.completeExceptionally(cause);
         }
