@@ -63,6 +63,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stock bookies, and a stock ZooKeeper server, in the test's process. Neither authenticates its clients. */
 class ExternalServicesIT {
@@ -192,6 +193,28 @@ class ExternalServicesIT {
             appendEntries(open, 10, 15);
         } finally {
             // A bookie's shutdown waits for ZooKeeper.
+            startZooKeeper(port);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A process has no handle of a ledger that it has not created, recovered or read",
+            withExceptions = AssertionError.class)
+    void readsAnEarlierWritersClosedLedgerWithoutZooKeeper() throws Exception {
+        String zooKeeper = startZooKeeper();
+        TestCluster cluster = createCluster("storage.zookeeper_servers = [\"" + zooKeeper + "\"]");
+        startBookies(cluster, zooKeeper);
+        LedgerStore ledgers = cluster.connect().ledgers();
+        createLedger(ledgers, 1);
+        LedgerWriter earlier = createLedger(cluster.connect().ledgers(), 1);
+        earlier.close().join();
+
+        int port = zooKeeperListener.getLocalPort();
+        zooKeeperListener.shutdown();
+        try {
+            assertThat(ledgers.read(earlier.getLedgerId(), 0, 1, 1 << 20)).succeedsWithin(Duration.ofMinutes(1));
+        } finally {
             startZooKeeper(port);
         }
     }
