@@ -56,6 +56,35 @@ class ReplicationAuditIT extends StorageNodeFixture {
     }
 
     @Test
+    void nodeOnItsPreviousDiskIsReadyOnlyOnceTheInterimDisksCopiesAreRebuilt() throws Exception {
+        NodeProcess node = cluster.getStorageNodes().getFirst();
+        stopNode(node);
+        node.backUpDisk();
+        node.wipeDisk();
+        node.start().waitForLog(NodeMain.PROBE_SUCCESS_LINE);
+        waitUntilReplicated(ledgers);
+        LedgerWriter writer = createLedger(ledgers, 100);
+        while (!cluster.readEnsemble(writer.getLedgerId()).contains(node)) {
+            ledgers.delete(writer.getLedgerId()).join();
+            writer = createLedger(ledgers, 100);
+        }
+        List<NodeProcess> others = cluster.readEnsemble(writer.getLedgerId()).stream()
+                .filter(other -> other != node)
+                .toList();
+
+        stopNode(node);
+        node.restoreBackup();
+        node.start();
+        waitUntil(() -> assertThat(node.readLog()).containsAnyOf(NodeMain.PROBE_SUCCESS_LINE, "yet to be rebuilt"));
+        String logBeforeRebuild = node.readLog();
+        writer.close().join();
+        node.waitForLog(NodeMain.PROBE_SUCCESS_LINE);
+
+        assertThat(logBeforeRebuild).doesNotContain(NodeMain.PROBE_SUCCESS_LINE);
+        killAndReadEntries(others, writer, 100);
+    }
+
+    @Test
     void incompleteCopyOfAReadOnlyNodeIsRebuiltElsewhere() throws Exception {
         LedgerWriter writer = createLedger(ledgers, 100);
         List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());

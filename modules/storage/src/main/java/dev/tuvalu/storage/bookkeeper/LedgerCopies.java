@@ -80,13 +80,13 @@ final class LedgerCopies {
     }
 
     /**
-     * Returns whether the next disk's replacement must wait for this ledger: a copy was on a replaced disk, and either
+     * Returns whether the next disk's replacement must wait for this ledger: a copy was on a removed disk, and either
      * a relocation can rebuild it or the next replacement could erase the last copy. Entries whose disks have all been
      * replaced do not count, because no wait returns them.
      */
     boolean needsRebuild(LedgerMetadata metadata) {
         return listEnsembles(metadata).stream()
-                .filter(ensemble -> ensemble.stream().anyMatch(topology::isReplaced)
+                .filter(ensemble -> ensemble.stream().anyMatch(topology::isRemoved)
                         && ensemble.stream().anyMatch(topology.members()::contains))
                 .anyMatch(ensemble -> countCompleteCopies(metadata, ensemble) < MIN_SAFE_COPY_COUNT
                         || topology.planRelocation(metadata.getLedgerId(), ensemble, metadata.getAckQuorumSize())
@@ -97,6 +97,12 @@ final class LedgerCopies {
     boolean hasRegisteredReplacedBookie() {
         return Sets.difference(topology.replaced(), topology.members()).stream()
                 .anyMatch(topology.machines()::containsKey);
+    }
+
+    /** Returns the bookies that may have been killed and displaced by another disk, and whose registration has yet to expire. */
+    Set<BookieId> listWritableNonMembers() {
+        return Sets.difference(
+                Sets.intersection(topology.writable(), topology.machines().keySet()), topology.members());
     }
 
     private long countCompleteCopies(LedgerMetadata metadata, List<BookieId> ensemble) {

@@ -58,6 +58,7 @@ final class ReplicationAudit {
     private final Duration repairDelay;
     private final Map<BookieId, Stopwatch> absenceTimers = new HashMap<>();
     private final Map<BookieId, Stopwatch> readOnlyTimers = new HashMap<>();
+    private final Map<BookieId, Stopwatch> nonMemberTimers = new HashMap<>();
     private final Stopwatch sinceInspection = Stopwatch.createUnstarted();
 
     /** Closed, complete and well placed, so their metadata is read again only after a change of the topology or a member's finding. */
@@ -258,10 +259,14 @@ final class ReplicationAudit {
                 Lists.transform(findings.incomplete(), LedgerMetadata::getLedgerId),
                 exposedZones);
         isFullyReplicated = ledgerIds.isEmpty();
+        // A bookie that stays registered is running, and its copies count.
+        Set<BookieId> nonMembers = ledgerCopies.listWritableNonMembers();
+        boolean hasRecentNonMember = !selectExpired(nonMemberTimers, nonMembers).containsAll(nonMembers);
         if (findings.incomplete().stream().anyMatch(isNeeded)) {
             unreadyReason = INCOMPLETE_REASON;
         } else {
             unreadyReason = ledgerCopies.hasRegisteredReplacedBookie()
+                            || hasRecentNonMember
                             || findings.misplaced().stream().filter(isNeeded).anyMatch(ledgerCopies::needsRebuild)
                     ? REBUILD_REASON
                     : "";

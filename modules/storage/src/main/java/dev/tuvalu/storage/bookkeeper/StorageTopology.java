@@ -87,6 +87,11 @@ record StorageTopology(
         return replaced.contains(bookie) && !machines.containsKey(bookie);
     }
 
+    /** Like {@link #isReplaced}, but the disk may still exist, as when its node has started on another disk that was not empty. */
+    boolean isRemoved(BookieId bookie) {
+        return isReplaced(bookie) || (!members.contains(bookie) && !machines.containsKey(bookie));
+    }
+
     /**
      * Returns whether two copies share a machine, one is on a bookie that is not even reported as missing, or a relocation
      * is possible.
@@ -142,7 +147,7 @@ record StorageTopology(
     /** Returns the bookies that should take over the copy at {@code index}; none if it may stay. */
     private List<BookieId> listTargets(List<BookieId> ensemble, int index, int ackQuorum) {
         BookieId bookie = ensemble.get(index);
-        if (isReplaced(bookie) || repeatsMachine(ensemble, index)) {
+        if (isRemoved(bookie) || repeatsMachine(ensemble, index)) {
             return listCandidates(ensemble, index, COPY_COUNT);
         }
         List<Location> retained = listRetained(ensemble, index);
@@ -154,14 +159,13 @@ record StorageTopology(
                 return inUnusedZones;
             }
         }
-        boolean isLost = isLost(bookie);
-        if (!isLost && !departing.contains(bookie)) {
+        if (!departing.contains(bookie)) {
             return List.of();
         }
         List<BookieId> candidates = listCandidates(ensemble, index, ackQuorum);
         if (!candidates.isEmpty()) {
             // A drain moves the copies of a running bookie itself.
-            return isLost ? candidates : List.of();
+            return isLost(bookie) ? candidates : List.of();
         }
         // The rule of an open ledger leaves no target once a whole zone is gone. A closed ledger acknowledges nothing,
         // and needs only running copies in two zones.
@@ -175,7 +179,7 @@ record StorageTopology(
 
     /** Returns whether the bookie is absent, and its return is not expected. */
     private boolean isLost(BookieId bookie) {
-        return !machines.containsKey(bookie) && (departing.contains(bookie) || !members.contains(bookie));
+        return !machines.containsKey(bookie) && departing.contains(bookie);
     }
 
     private List<BookieId> listCandidates(List<BookieId> ensemble, int index, int ackQuorum) {

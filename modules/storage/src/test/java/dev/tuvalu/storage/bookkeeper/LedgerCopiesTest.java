@@ -103,6 +103,17 @@ class LedgerCopiesTest {
     }
 
     @Test
+    void bookieThatAnOlderDiskHasDisplacedNeedsARebuild() {
+        members.remove(A);
+        startBookie(A2);
+        assertThat(createCopies().listWritableNonMembers()).containsExactly(A);
+
+        stopBookie(A);
+        assertThat(createCopies().listWritableNonMembers()).isEmpty();
+        assertThat(createCopies().needsRebuild(ledger)).isTrue();
+    }
+
+    @Test
     void replacedBookieIsReportedUntilItsRegistrationExpiresOrItRejoins() {
         replaceDisk(A);
         running.add(A);
