@@ -11,5 +11,6 @@ the store reads through the last handle with which it created, recovered or read
 **Cost.** Up to 2,048 closed handles per process. A read waits up to 500 ms for ZooKeeper until the client has noticed the outage.
 
 **Not covered.** A ledger that an earlier leader closed, and that this process has not read yet, still needs ZooKeeper. That takes a failover with a backlog, and then the loss of the quorum before the backlog is trained.
+`ExternalServicesIT.readsAnEarlierWritersClosedLedgerWithoutZooKeeper` is expected to fail.
 
 **Tests.** That test, `LogSafetyTest.writerReadsBothLedgersOfARolloverThatLacksTheMetadataStore`, and on real servers `ExternalServicesIT.readsCreatedAndRecoveredLedgersWithoutZooKeeper`.
