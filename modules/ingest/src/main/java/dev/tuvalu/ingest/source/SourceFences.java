@@ -2,6 +2,7 @@ package dev.tuvalu.ingest.source;
 
 import com.google.common.primitives.Longs;
 import dev.tuvalu.core.data.EventBatch;
+import dev.tuvalu.core.data.NumberKnots;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.ingest.proto.AppendBatchRequest;
 import dev.tuvalu.ingest.proto.SourceFence;
@@ -106,7 +107,10 @@ public final class SourceFences {
     }
 
     private boolean isColumnFenced(EventBatch events, int feature, List<IdFence> fences) {
-        long[] ids = Arrays.copyOf(events.getColumn(feature), events.getIdStart(feature, events.getSize()));
+        long[] values = Arrays.copyOf(events.getColumn(feature), events.getIdStart(feature, events.getSize()));
+        long[] ids = schema.getFeature(feature).isNumeric()
+                ? Arrays.stream(values).flatMap(NumberKnots::listRowIds).toArray()
+                : values;
         Arrays.sort(ids);
         int table = schema.getFeature(feature).table();
         return fences.stream().anyMatch(fence -> fence.appliesToTable(table) && haveCommonId(ids, fence.sortedIds()));

@@ -3,6 +3,8 @@ package dev.tuvalu.ingest.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.typesafe.config.ConfigFactory;
+import dev.tuvalu.api.v1.Column;
+import dev.tuvalu.api.v1.SendEventsRequest;
 import dev.tuvalu.core.data.Schema;
 import dev.tuvalu.ingest.BatchEncoder;
 import dev.tuvalu.ingest.TestBatches;
@@ -50,6 +52,36 @@ final class SourceFencesTest {
         assertThat(isFenced(0, UNRELATED_ID)).isTrue();
         assertThat(isFenced(1, UNRELATED_ID)).isFalse();
         assertThat(isFenced(1, 2 * IDS_PER_OFFSET)).isTrue();
+    }
+
+    /** The row 2 belongs to the number 3, and has a share of the numbers between 1 and 7. The row 2002 belongs to -3. */
+    @ParameterizedTest
+    @CsvSource({
+        "2, 1, false",
+        "2, 1.5, true",
+        "2, 3, true",
+        "2, 6.5, true",
+        "2, 7, false",
+        "2, -3, false",
+        "2002, -3, true"
+    })
+    void fencesANumberByItsRows(long rowId, double number, boolean isFenced) {
+        Schema schema =
+                Schema.fromConfig(ConfigFactory.parseString("model.features = [user], features.user.type = number")
+                        .withFallback(ConfigFactory.load()));
+        var numericFences = new SourceFences(0, schema);
+        SendEventsRequest batch = TestBatches.createBatch(0, 1).toBuilder()
+                .clearColumns()
+                .addColumns(Column.newBuilder().setFeature("user").addNumbers(number))
+                .build();
+
+        numericFences.addFence(
+                SourceFence.newBuilder().addIds(rowId).build(), CompletableFuture.completedFuture(1L), 0);
+
+        assertThat(numericFences.isFenced(BatchEncoder.encodeBatch(schema, batch).toBuilder()
+                        .setObservedOffset(0)
+                        .build()))
+                .isEqualTo(isFenced);
     }
 
     private void addFence(long endOffset, int idCount) {
