@@ -51,7 +51,7 @@ A gap's source starts at 0, because a later repair removes an idle source at a h
 replay limits a gap to what the parent has passed, and finishes it first. The repair knows a gap exactly from an ingest node's summaries, or from the surviving batches and the
 checkpoint around entries that no shard has reached. Otherwise the gap is uncertain.
 
-`consume` does not use gaps: it would need a second reader per partition, with its own dead letters. The repair's report names its gaps.
+`consume` does not read gaps: it would need a second reader per partition, with its own dead letters. It [fails at a gap](bugs/consume-passed-lost-records.md) instead.
 
 ## Measurements
 
