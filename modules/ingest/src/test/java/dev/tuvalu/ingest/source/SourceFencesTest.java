@@ -66,13 +66,11 @@ final class SourceFencesTest {
         "2002, -3, true"
     })
     void fencesANumberByItsRows(long rowId, double number, boolean isFenced) {
-        Schema schema =
-                Schema.fromConfig(ConfigFactory.parseString("model.features = [user], features.user.type = number")
-                        .withFallback(ConfigFactory.load()));
+        Schema schema = Schema.fromConfig(
+                ConfigFactory.parseString("features.user.type = number").withFallback(ConfigFactory.load()));
         var numericFences = new SourceFences(0, schema);
         SendEventsRequest batch = TestBatches.createBatch(0, 1).toBuilder()
-                .clearColumns()
-                .addColumns(Column.newBuilder().setFeature("user").addNumbers(number))
+                .setColumns(0, Column.newBuilder().setFeature("user").addNumbers(number))
                 .build();
 
         numericFences.addFence(
