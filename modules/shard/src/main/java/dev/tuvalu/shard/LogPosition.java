@@ -48,15 +48,9 @@ public record LogPosition(long offset, int eventIndex) implements Comparable<Log
                 step.getDeferredOffsetsCount() > 0 ? step.getDeferredOffsetsList() : step.getWatermarksList());
     }
 
-    /**
-     * Adds the deferred offsets to {@code step}, unless they equal its watermarks. They never fall below those of {@code
-     * lastStep}, which another owner may have written.
-     */
-    public static void writeDeferredOffsets(Step.Builder step, long[] offsets, Step lastStep) {
-        long[] lastOffsets = readTokenOffsets(lastStep);
-        List<Long> deferredOffsets = IntStream.range(0, offsets.length)
-                .mapToObj(partition -> Math.max(offsets[partition], lastOffsets[partition]))
-                .toList();
+    /** Adds the deferred offsets to {@code step}, unless they equal its watermarks. */
+    public static void writeDeferredOffsets(Step.Builder step, long[] offsets) {
+        List<Long> deferredOffsets = Longs.asList(offsets);
         if (!deferredOffsets.equals(step.getWatermarksList())) {
             step.addAllDeferredOffsets(deferredOffsets);
         }

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PeriodicDenseNetworkTest {
     private final Scenario scenario = Scenario.startBusy(new ClusterSpec(2, 4, 3, ClusterSpec.DEFAULT.overrides())
@@ -69,8 +71,9 @@ class PeriodicDenseNetworkTest {
         assertThat(history.isTrained(token)).isTrue();
     }
 
-    @Test
-    void tokenIsNotReflectedOnceTheNetworkHasLackedItForOverASecond() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tokenIsNotReflectedOnceTheNetworkHasLackedItForOverASecond(boolean hasNewOwner) {
         SimulatedNode replica = scenario.cluster.getNode("replica-0");
         Token token = Stream.generate(this::sendBatchToDenseShard)
                 .limit(10)
@@ -80,6 +83,14 @@ class PeriodicDenseNetworkTest {
                 .orElseThrow();
 
         scenario.crashNodes(Role.TRAINER);
+        if (hasNewOwner) {
+            // Without the event logs, no worker can push the deferred gradients again.
+            scenario.crashNodes(Role.INGEST);
+            scenario.simulator.runFor(ofSeconds(1));
+            long lastVersion = denseShard.getHead();
+            scenario.restartNodes(Role.TRAINER);
+            scenario.cluster.runUntil("a new owner steps", () -> denseShard.getHead() > lastVersion, Scenario.TIMEOUT);
+        }
         scenario.simulator.runFor(ofSeconds(3));
 
         assertThat(isTokenReflected(replica, token))

@@ -145,8 +145,11 @@ public final class ShardHistory {
     private void checkDeferredOffsets(Step step, List<LogPosition> lastWatermarks, EventHistory events) {
         long[] offsets = LogPosition.readTokenOffsets(step);
         long[] previousOffsets = deferredOffsetsByVersion.get(step.getVersion() - 1);
+        // A new owner's first step defers nothing.
         verify(
-                previousOffsets == null || Token.ofOffsets(previousOffsets).isCoveredBy(offsets),
+                previousOffsets == null
+                        || step.getDeferredOffsetsCount() == 0
+                        || Token.ofOffsets(previousOffsets).isCoveredBy(offsets),
                 "The deferred offsets have fallen: version=%s",
                 step.getVersion());
         if (step.getDeferredOffsetsCount() > 0) {

@@ -355,10 +355,10 @@ final class ShardOwner {
         }
         Progress progress = isDeferred ? inbox.getCommittedProgress() : inbox.getAddedProgress();
         LogPosition.writeWatermarks(next, Arrays.asList(progress.watermarks()));
-        if (isDeferred || copy.getLastStep().getDeferredOffsetsCount() > 0) {
-            LogPosition.writeDeferredOffsets(next, inbox.getAddedOffsets(), copy.getLastStep());
-        }
-        if (!isDeferred) {
+        if (isDeferred) {
+            // The offsets of a previous owner are not repeated, because its gradients may never arrive again.
+            LogPosition.writeDeferredOffsets(next, inbox.getAddedOffsets());
+        } else {
             // New settings apply from the next step, because a builder is empty only now.
             builder = currentBuilder.get();
         }
