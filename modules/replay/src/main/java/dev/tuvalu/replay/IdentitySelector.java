@@ -1,6 +1,8 @@
 package dev.tuvalu.replay;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import dev.tuvalu.api.v1.Source;
@@ -12,7 +14,6 @@ import dev.tuvalu.replay.ReplayIdentity.Projection;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +37,9 @@ final class IdentitySelector {
     private final List<StoredReplay> replays;
 
     private final long[] sortedSampleHashes;
-    private final Set<Long> foundSampleHashes = new HashSet<>();
+
+    /** How often the input has each of those, in the latest pass that found it. */
+    private final Multiset<Long> foundSampleHashes = HashMultiset.create();
 
     IdentitySelector(SortedEvents history, FileReplayer.Options options, SourceList sources) {
         this.history = history;
@@ -49,8 +52,7 @@ final class IdentitySelector {
                 .toList();
         sortedSampleHashes = replays.stream()
                 .flatMap(replay -> replay.summary().stream())
-                .flatMap(summary -> summary.samples().stream())
-                .mapToLong(InputSummary.Sample::hash)
+                .flatMapToLong(InputSummary::streamHashes)
                 .sorted()
                 .toArray();
     }
@@ -83,6 +85,10 @@ final class IdentitySelector {
         var projections = new LinkedHashSet<Projection>();
         for (StoredReplay replay : replays) {
             if (replay.endOffset() != own.endOffset()) {
+                // It is another replay, but its samples are hashes of its own features.
+                if (replay.summary().isPresent()) {
+                    listFeatureSubsets(replay).forEach(subset -> projections.add(new Projection(subset, null)));
+                }
                 continue;
             }
             for (List<Integer> subset : listFeatureSubsets(replay)) {
@@ -126,7 +132,7 @@ final class IdentitySelector {
 
     private boolean overlapsInput(StoredReplay replay) {
         return replay.summary()
-                .filter(summary -> summary.overlapsInput(replay.getSentOffset(), foundSampleHashes::contains))
+                .filter(summary -> summary.overlapsInput(replay.getSentOffset(), foundSampleHashes))
                 .isPresent();
     }
 
@@ -193,10 +199,14 @@ final class IdentitySelector {
     }
 
     private ReplayIdentity computeIdentity(Projection projection, int userFeature) throws IOException {
-        return ReplayIdentity.computeIdentity(history, options.replayId(), projection, userFeature, hash -> {
-            if (Arrays.binarySearch(sortedSampleHashes, hash) >= 0) {
-                foundSampleHashes.add(hash);
-            }
-        });
+        Multiset<Long> passHashes = HashMultiset.create();
+        ReplayIdentity identity =
+                ReplayIdentity.computeIdentity(history, options.replayId(), projection, userFeature, hash -> {
+                    if (Arrays.binarySearch(sortedSampleHashes, hash) >= 0) {
+                        passHashes.add(hash);
+                    }
+                });
+        passHashes.forEachEntry(foundSampleHashes::setCount);
+        return identity;
     }
 }

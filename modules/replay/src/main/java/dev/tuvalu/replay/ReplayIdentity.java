@@ -91,13 +91,13 @@ record ReplayIdentity(
     /**
      * Makes one pass. {@code userFeature} changes the stripes and the checksum, but not the sources' names.
      *
-     * @param onSampleHash gets each value that {@link InputSummary.Sampler#addRow} returns
+     * @param onSampleHash gets the hashes of {@link InputSummary.Sampler#addRow}
      */
     static ReplayIdentity computeIdentity(
             SortedEvents history, String replayId, Projection projection, int userFeature, LongConsumer onSampleHash)
             throws IOException {
         var rows = new RowHasher(history, projection, userFeature);
-        history.forEachRow("Hashing", row -> onSampleHash.accept(rows.addRow(row)));
+        history.forEachRow("Hashing", row -> rows.addRow(row, onSampleHash));
         long endOffset = FIRST_OFFSET + rows.rowCount;
         String prefix = ReplayGap.SOURCE_PREFIX + endOffset + "/"
                 + projection.features().size() + "/" + rows.computeHash(replayId) + "/";
@@ -111,7 +111,8 @@ record ReplayIdentity(
                         .map(index ->
                                 InputSummary.hashName(rows.features.get(index).getName()))
                         .toList(),
-                rows.sampler.listSamples());
+                rows.sampler.listSamples(),
+                rows.sampler.listUniqueRows());
         return new ReplayIdentity(
                 names,
                 endOffset,
@@ -174,8 +175,8 @@ record ReplayIdentity(
                     .toArray();
         }
 
-        /** Returns the row's sample hash, which is equal in every notation of its timestamp. */
-        long addRow(Event row) {
+        /** A row's sample hash is equal in every notation of its timestamp. */
+        void addRow(Event row, LongConsumer onSampleHash) {
             if (rowCount == 0 && row.hasTimestamp()) {
                 firstTimestampMillis = history.getTimestampMillis(row);
             }
@@ -188,7 +189,8 @@ record ReplayIdentity(
             highSum += hash.getLong(Long.BYTES);
             long offset = FIRST_OFFSET + rowCount++;
             order.putLong(hash.getLong(0)).putLong(getStripeKey(row, offset, userFeature));
-            return sampler.addRow(offset, (roundedMicros == exactMicros ? hash : hashRow(row, exactMicros)).getLong(0));
+            sampler.addRow(
+                    offset, (roundedMicros == exactMicros ? hash : hashRow(row, exactMicros)).getLong(0), onSampleHash);
         }
 
         private long roundToMicros(Event row, long nanos) {

@@ -676,6 +676,42 @@ class FileReplayerTest {
         assertThat(cluster.listUsers()).isEqualTo(listUsersBelow(1_000));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {10, 2_000})
+    void refusesAnInputWithoutTimestampsThatHasEverySavedRowAmongOthers(int rowCount) throws IOException {
+        replayTexts(formatRows("user,action", rowCount, user -> user + ",skip"));
+
+        for (String superset : List.of(
+                formatRows("user,action", rowCount, user -> user + ",skip\n" + user + ",like"),
+                formatRows("user,action", rowCount + 1, user -> (rowCount - user) + ",skip"))) {
+            assertThatIOException().isThrownBy(() -> replayTexts(superset)).withMessageContaining("--replay-id");
+        }
+
+        assertThat(cluster.listUsers()).isEqualTo(listUsersBelow(rowCount));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 500, 2_500})
+    void trainsUnrelatedInputsWithoutTimestampsThatShareManyRows(int userCount) throws IOException {
+        var random = new Random(userCount);
+
+        for (int input = 0; input < 30; input++) {
+            assertThat(replayTexts(formatRows("user,action", 500, _ -> random.nextInt(userCount) + ",skip")))
+                    .isEqualTo(new Result(500, 0, 0));
+        }
+    }
+
+    @Test
+    void refusesAGrownInputAfterAFeatureWasAdded() throws IOException {
+        LongFunction<String> formatRow = user -> (START_MILLIS + user) + "," + user + ",skip";
+        replayTexts(formatRows("timestamp_ms,user,action", 1_000, formatRow));
+        features = List.of("user", OPTIONAL_FEATURE);
+
+        assertThatIOException()
+                .isThrownBy(() -> replayTexts(formatRows("timestamp_ms,user,action", 1_001, formatRow)))
+                .withMessageContaining("--replay-id");
+    }
+
     @Test
     void trainsAnotherInputOfEqualLengthAndEqualRowsBesideAnUnfinishedReplay() throws IOException {
         var random = new Random(1);
