@@ -11,7 +11,9 @@ import java.util.random.RandomGenerator;
 
 /** Makes replicas measure a long queue wait of scoring requests, and a given CPU time for each step, until it is stopped. */
 final class ScoringOverload {
-    private static final Duration QUEUE_WAIT = Duration.ofMillis(10);
+    /** Long enough that the first sample counts as a sustained wait. */
+    private static final Duration QUEUE_WAIT = Duration.ofMillis(500);
+
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
 
     private final Simulator simulator;

@@ -1,4 +1,4 @@
-package dev.tuvalu.frontend.admission;
+package dev.tuvalu.core.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -14,23 +14,23 @@ import java.util.function.LongConsumer;
  * wait exceeds {@link #TARGET_WAIT_NANOS}, and a queued one that has waited for {@link #MAX_WAIT_NANOS} nevertheless.
  */
 public final class ScoringQueue {
-    static final long TARGET_WAIT_NANOS = MILLISECONDS.toNanos(10);
-    static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(25);
+    public static final long TARGET_WAIT_NANOS = MILLISECONDS.toNanos(10);
+    public static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(25);
 
     /** The first interval of a late queue is for reading the backlog, so the shedding starts after two at the earliest. */
-    static final long INTERVAL_NANOS = MILLISECONDS.toNanos(30);
+    public static final long INTERVAL_NANOS = MILLISECONDS.toNanos(30);
 
     /** The shedding ends after this time without a refusal. */
-    static final long SHEDDING_NANOS = MILLISECONDS.toNanos(300);
+    public static final long SHEDDING_NANOS = MILLISECONDS.toNanos(300);
 
     /** Within this time of a refusal, a late queue sheds at once, because a load near the capacity would be late again and again. */
-    static final long RECURRENCE_NANOS = MILLISECONDS.toNanos(2000);
+    public static final long RECURRENCE_NANOS = MILLISECONDS.toNanos(2000);
 
     /** The callers of a shorter queue wait for each response, or the machine is slow. */
-    static final int MIN_LONG_WEIGHT = 32;
+    public static final int MIN_LONG_WEIGHT = 32;
 
     /** Keeps the thread busy while it sheds, whatever the estimate. */
-    static final int MIN_FULL_WEIGHT = 8;
+    public static final int MIN_FULL_WEIGHT = 8;
 
     /** A longer time between two calls is a pause, which counts neither as work nor towards an interval. */
     private static final long MAX_STEP_NANOS = MILLISECONDS.toNanos(8);
@@ -67,7 +67,7 @@ public final class ScoringQueue {
     private boolean hasShed;
     private long lastShedNanos;
 
-    ScoringQueue(LongConsumer waitRecorder) {
+    public ScoringQueue(LongConsumer waitRecorder) {
         this.waitRecorder = waitRecorder;
     }
 
@@ -111,11 +111,11 @@ public final class ScoringQueue {
         }
     }
 
-    synchronized long getQueuedBytes() {
+    public synchronized long getQueuedBytes() {
         return queuedBytes;
     }
 
-    synchronized boolean isEmpty() {
+    public synchronized boolean isEmpty() {
         return entries.isEmpty();
     }
 
@@ -150,7 +150,7 @@ public final class ScoringQueue {
         }
     }
 
-    synchronized boolean isShedding(long nowNanos) {
+    public synchronized boolean isShedding(long nowNanos) {
         return hasShed && nowNanos - lastShedNanos < SHEDDING_NANOS;
     }
 }

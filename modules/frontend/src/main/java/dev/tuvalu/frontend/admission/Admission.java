@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.tuvalu.api.ErrorCode;
 import dev.tuvalu.api.RetryBudget;
 import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.core.runtime.ScoringQueue;
 import dev.tuvalu.frontend.FrontendSettings;
 import dev.tuvalu.frontend.grpc.GrpcStreams;
 import io.netty.util.concurrent.EventExecutor;

@@ -3,6 +3,7 @@ package dev.tuvalu.frontend.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.tuvalu.core.runtime.ScoringQueue;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.function.LongSupplier;
 

@@ -3,6 +3,7 @@ package dev.tuvalu.frontend.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tuvalu.api.RetryBudget;
+import dev.tuvalu.core.runtime.ScoringQueue;
 import dev.tuvalu.frontend.grpc.GrpcStreams;
 import io.netty.util.concurrent.EventExecutor;
 import org.jspecify.annotations.Nullable;

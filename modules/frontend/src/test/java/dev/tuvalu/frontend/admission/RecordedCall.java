@@ -1,5 +1,7 @@
 package dev.tuvalu.frontend.admission;
 
+import dev.tuvalu.core.runtime.ScoringQueue;
+
 /** A queued call whose outcome runs one of two callbacks. */
 record RecordedCall(int weight, Runnable onExecution, Runnable onRefusal) implements ScoringQueue.Call {
     static final int SIZE_BYTES = 5000;

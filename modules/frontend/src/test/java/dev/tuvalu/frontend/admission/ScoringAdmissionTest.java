@@ -12,6 +12,7 @@ import dev.tuvalu.api.v1.ScoreBatchRequest;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
 import dev.tuvalu.client.ScoreRequestBuilder;
+import dev.tuvalu.core.runtime.ScoringQueue;
 import dev.tuvalu.core.service.ScoringService;
 import dev.tuvalu.frontend.NodeServices;
 import dev.tuvalu.frontend.ServerFixture;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.math.Quantiles;
+import dev.tuvalu.core.runtime.ScoringQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

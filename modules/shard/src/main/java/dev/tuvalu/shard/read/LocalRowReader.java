@@ -16,6 +16,7 @@ import dev.tuvalu.table.skip.DemotionStore;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -74,7 +75,7 @@ public final class LocalRowReader {
      * wait has expired: on the calling thread when there is nothing to wait for, and on {@code loop} otherwise. When
      * too many reads are waiting already, the read does not wait for its token.
      */
-    public void awaitCopies(RowRead read, EventLoop loop, Runnable continuation) {
+    public void awaitCopies(RowRead read, Executor loop, Runnable continuation) {
         if (waitingReadCount.get() >= MAX_WAITING_READS) {
             read.endTokenWait();
         }
@@ -249,7 +250,7 @@ public final class LocalRowReader {
 
     /** Each hand-over between threads costs milliseconds on a busy machine, so only the continuation moves to {@code loop}. */
     private void continueAfter(
-            CompletableFuture<Boolean> wait, RowRead read, boolean allowLag, EventLoop loop, Runnable continuation) {
+            CompletableFuture<Boolean> wait, RowRead read, boolean allowLag, Executor loop, Runnable continuation) {
         var _ = wait.thenRun(() -> {
             CompletableFuture<Boolean> next = findWait(read, allowLag);
             if (next == null) {

@@ -47,7 +47,8 @@ final class RowCollector {
 
     private static final Duration MAX_PEER_DISK_DELAY = Duration.ofMillis(30);
 
-    private record PeerLoop(EventLoop loop, PeerRowReader reader, AtomicInteger readCount) {}
+    private record PeerLoop(
+            EventLoop loop, PeerRowReader reader, AtomicInteger readCount, ResumedReadQueue resumedReads) {}
 
     private final NodeContext context;
     private final LocalRowReader localReader;
@@ -84,7 +85,8 @@ final class RowCollector {
                                 PEER_TIMEOUT,
                                 TIMEOUT_PER_KEY,
                                 INTERVAL_PER_CALL),
-                        new AtomicInteger()))
+                        new AtomicInteger(),
+                        new ResumedReadQueue(loop, context::getNanos)))
                 .toList();
         this.diskHedges = new DiskHedgeScheduler(context::getNanos);
         this.keyFetcher =
@@ -123,9 +125,10 @@ final class RowCollector {
             }
             result.complete(buildResponse.get());
         };
-        EventLoop loop = peerLoops
-                .get(Math.floorMod(read.getStartNanos() >> 10, peerLoops.size()))
-                .loop();
+        PeerLoop selected = peerLoops.get(Math.floorMod(read.getStartNanos() >> 10, peerLoops.size()));
+        if (!selected.resumedReads().tryAdmitRead(result)) {
+            return result;
+        }
         Runnable continueRead = () -> {
             if (read.isComplete()) {
                 respond.run();
@@ -133,8 +136,8 @@ final class RowCollector {
                 admitPeerRead(read, respond, result);
             }
         };
-        localReader.awaitCopies(read, loop, () -> {
-            if (!tryReadLocally(read, loop, result, continueRead)) {
+        localReader.awaitCopies(read, continuation -> selected.resumedReads().resumeRead(continuation, result), () -> {
+            if (!tryReadLocally(read, selected.loop(), result, continueRead)) {
                 result.completeExceptionally(DiskReads.createRefusal(context.name()));
             }
         });
