@@ -174,6 +174,25 @@ class LifecycleIT {
         assertThat(listNodes()).allMatch(LocalNode::isRunning);
     }
 
+    @Test
+    @Order(8)
+    void startsAReplicaWhoseDataDirectoryIsOnTmpfs() throws IOException {
+        Path dataDirectory = directory.resolve("data/replica-0");
+        Path tmpfsDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "tuvalu");
+        try {
+            cluster.runCommand("stop", "replica-0").assertSuccess();
+            MoreFiles.deleteRecursively(dataDirectory);
+            Files.createSymbolicLink(dataDirectory, tmpfsDirectory);
+
+            cluster.runCommand("start", "replica-0").assertSuccess();
+
+            assertThat(cluster.getNode("replica-0").isRunning()).isTrue();
+        } finally {
+            cluster.killNode("replica-0");
+            MoreFiles.deleteRecursively(tmpfsDirectory);
+        }
+    }
+
     private static List<LocalNode> listNodes() throws IOException {
         return cluster.getLocalCluster().listNodes();
     }

@@ -126,7 +126,11 @@ final class NodeLauncher {
         if (!hasTableLimit && (slot.role() == NodeRole.TRAINER || slot.role() == NodeRole.REPLICA)) {
             command.add("--set=table.max_memory=" + memory.getTableBytes(slot.role()));
         }
-        if (!hasDiskLimit && dataDirectory != null && !slot.role().isStateful()) {
+        // A node refuses an explicit limit on a file system that cannot have dormant rows.
+        if (!hasDiskLimit
+                && dataDirectory != null
+                && !slot.role().isStateful()
+                && LocalDisk.supportsRowFiles(Path.of(dataDirectory))) {
             long limitBytes = DiskLimits.selectAutomaticLimit(
                     Path.of(dataDirectory),
                     MoreFiles.listFiles(directory.getDataDirectory()),

@@ -112,6 +112,16 @@ public final class LocalDisk implements AutoCloseable {
         }
     }
 
+    /** Returns whether a node with this existing {@code dataDirectory} can store dormant rows. */
+    public static boolean supportsRowFiles(Path dataDirectory) throws IOException {
+        Path probeFile = Files.createTempFile(dataDirectory, "probe", null);
+        try {
+            return isDirectDisk(probeFile);
+        } finally {
+            Files.delete(probeFile);
+        }
+    }
+
     public DormantDisk getDisk() {
         return disk;
     }
