@@ -16,7 +16,7 @@ A relay also applied each message before it read the next, so the delays added u
 
 ## Design
 
-A replica is *overloaded* while its scoring calls wait for over 2 ms on average. That lies between the first two rows, and far below the wait at which requests are refused.
+A replica is *overloaded* while its scoring calls wait for over 2 ms on average, and [some call waits most of the time](bugs/bursts-paced-the-steps.md). That lies between the first two rows, and far below the wait at which requests are refused.
 
 | Mechanism | Rule | Reason |
 |---|---|---|
