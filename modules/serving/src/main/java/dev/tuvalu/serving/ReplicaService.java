@@ -19,6 +19,7 @@ import dev.tuvalu.shard.read.RowReadPool;
 import dev.tuvalu.shard.read.ShardReader;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Scores candidates on a replica. */
@@ -31,6 +32,7 @@ public final class ReplicaService implements ScoringService {
     private final Schema schema;
     private final Supplier<ModelSettings> modelSettings;
     private final ShardReader reader;
+    private final IntSupplier clusterVersion;
     private final RowReadPool pool;
     private final Counter staleResponses;
     private final RecentQueueWait queueWait;
@@ -38,11 +40,12 @@ public final class ReplicaService implements ScoringService {
     @SuppressWarnings("ThreadLocalUsage") // The buffers depend on this node's schema.
     private final ThreadLocal<Scratch> scratches;
 
-    ReplicaService(NodeContext context, ShardReader reader) {
+    ReplicaService(NodeContext context, ShardReader reader, IntSupplier clusterVersion) {
         this.context = context;
         this.schema = context.schema();
         this.modelSettings = context.liveConfig().followConfig(ModelSettings::fromConfig);
         this.reader = reader;
+        this.clusterVersion = clusterVersion;
         this.queueWait = new RecentQueueWait(context::getNanos);
         this.pool = new RowReadPool(schema);
         this.scratches = ThreadLocal.withInitial(() -> createScratch(modelSettings.get()));
@@ -103,7 +106,7 @@ public final class ReplicaService implements ScoringService {
     private ScoreResponse buildScores(ScoreRequest request, int candidateCount, RowRead read, SkipReaction reaction) {
         Scratch scratch = getScratch();
         ScoreResponse.Builder response = scratch.ranker.rankCandidates(
-                request, candidateCount, read.getNetwork(scratch.settings), read.getRows(), reaction);
+                request, candidateCount, read.getNetwork(scratch.settings), read.getRows(), reaction, clusterVersion.getAsInt());
         boolean isStale = reader.isStale(read);
         if (isStale) {
             staleResponses.increment();

@@ -19,12 +19,13 @@ import java.util.function.Supplier;
 /**
  * Scores a request's candidates, combines the objectives, applies the reaction to skips and selects the best. A candidate's values depend on no
  * other candidate.
- *
- * <p>A weighted sum can have either sign, so it is demoted by subtraction: per depth, twice the width of the range of all possible sums.
  */
 public final class Ranker {
     private final Schema schema;
     private final float[] maxValues;
+    /** By objective, its factor in the latest request's predictions. */
+    private final float[] factors;
+
     private final Scorer scorer;
     private final Supplier<Explainer> explainer;
     private final TopSelector selector = new TopSelector();
@@ -44,30 +45,32 @@ public final class Ranker {
         for (int objective = 0; objective < maxValues.length; objective++) {
             maxValues[objective] = schema.getMaxValue(objective);
         }
+        factors = new float[maxValues.length];
         scorer = new Scorer(schema, settings);
         explainer = Suppliers.memoize(() -> new Explainer(schema, settings));
     }
 
     /** Returns a response that has only the per-candidate fields, for a valid request whose keys {@code reaction} holds. */
     public ScoreResponse.Builder rankCandidates(
-            ScoreRequest request, int candidateCount, DenseNetwork network, RowBatch rows, SkipReaction reaction) {
+            ScoreRequest request, int candidateCount, DenseNetwork network, RowBatch rows, SkipReaction reaction, int clusterVersion) {
         float[][] probabilities =
                 scorer.scoreCandidates(network, reaction.keys(), rows, reaction.rowIndexes(), candidateCount);
         reserveCandidates(candidateCount);
         // Each call of a getter allocates an empty map for a request without weights.
         Map<String, Float> weights =
                 request.getObjectiveWeightsCount() > 0 ? request.getObjectiveWeightsMap() : Map.of();
-        double sumRange = combineObjectives(weights, probabilities, candidateCount);
+        combineObjectives(weights, probabilities, candidateCount);
         int maxDepth = reaction.isActive(rows) ? reaction.demotions().length : 0;
         float[] scores = maxDepth == 0 ? predictions : demotedScores;
         if (maxDepth > 0) {
             reaction.computeDepths(candidateCount, depths);
-        }
-        for (int candidate = 0; maxDepth > 0 && candidate < candidateCount; candidate++) {
-            scores[candidate] = !weights.isEmpty()
-                    ? (float) (predictions[candidate] - depths[candidate] * 2 * sumRange)
-                    : SkipReaction.demoteProbability(probabilities[0][candidate], depths[candidate], maxDepth)
-                            * maxValues[0];
+            SumDemoter demoter = weights.isEmpty() ? null : new SumDemoter(factors, maxDepth, clusterVersion);
+            for (int candidate = 0; candidate < candidateCount; candidate++) {
+                scores[candidate] = demoter != null
+                        ? demoter.demoteSum(predictions[candidate], depths[candidate])
+                        : SkipReaction.demoteProbability(probabilities[0][candidate], depths[candidate], maxDepth)
+                                * maxValues[0];
+            }
         }
         var response = ScoreResponse.newBuilder();
         int resultCount = selectResults(request, scores, candidateCount, response);
@@ -103,11 +106,10 @@ public final class Ranker {
         }
     }
 
-    /** Writes {@link #predictions}, and returns the width of their possible range. The sum runs in the schema's order. */
-    private double combineObjectives(Map<String, Float> weights, float[][] probabilities, int count) {
+    /** Writes {@link #predictions} and {@link #factors}. The sum runs in the schema's order. */
+    private void combineObjectives(Map<String, Float> weights, float[][] probabilities, int count) {
         float[] sums = predictions;
         Arrays.fill(sums, 0, count, 0);
-        double range = 0;
         for (int objective = 0; objective < (weights.isEmpty() ? 1 : maxValues.length); objective++) {
             float factor = maxValues[objective]
                     * (weights.isEmpty()
@@ -117,9 +119,8 @@ public final class Ranker {
             for (int candidate = 0; candidate < count; candidate++) {
                 sums[candidate] += factor * values[candidate];
             }
-            range += Math.abs(factor);
+            factors[objective] = factor;
         }
-        return range;
     }
 
     /** Writes {@link #indexes}, and returns their number. */

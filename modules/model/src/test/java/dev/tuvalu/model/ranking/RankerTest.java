@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.tuvalu.api.v1.Explanation;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.Rankings;
 import dev.tuvalu.core.data.RowBatch;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RankerTest {
     private static final int CANDIDATE_COUNT = 100;
@@ -45,6 +45,7 @@ class RankerTest {
         final int[][][] eventRows;
         final RowIndexes rowIndexes;
         DenseNetwork network;
+        int clusterVersion = ClusterVersions.MAX_VERSION;
 
         Fixture(String overrides) {
             var random = new Random(1);
@@ -72,7 +73,7 @@ class RankerTest {
                             CANDIDATE_COUNT,
                             network,
                             rows,
-                            TestReactions.createReaction(model, keys, rowIndexes, demotedRows))
+                            TestReactions.createReaction(model, keys, rowIndexes, demotedRows), clusterVersion)
                     .build();
         }
 
@@ -123,6 +124,7 @@ class RankerTest {
     @Test
     void topKOrdersEqualDemotedScoresByPrediction() {
         Fixture fixture = createFixtureWithRareHate();
+        fixture.clusterVersion = 1;
         var request = ScoreRequest.newBuilder().putAllObjectiveWeights(Map.of("hate", -1e6f));
         ScoreResponse all = fixture.rankCandidates(request, 5, 7);
 
@@ -136,7 +138,6 @@ class RankerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A demoted sum has fewer digits than its prediction", withExceptions = AssertionError.class)
     void demotedScoresAloneKeepTheOrderOfThePredictions() {
         Fixture fixture = createFixtureWithRareHate();
 

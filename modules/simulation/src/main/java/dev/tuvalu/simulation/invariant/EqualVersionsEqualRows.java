@@ -11,6 +11,7 @@ import dev.tuvalu.api.v1.RowsRequest;
 import dev.tuvalu.api.v1.RowsResponse;
 import dev.tuvalu.api.v1.ScoreRequest;
 import dev.tuvalu.api.v1.ScoreResponse;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
 import dev.tuvalu.core.data.Schema;
@@ -24,6 +25,7 @@ import dev.tuvalu.simulation.history.History;
 import dev.tuvalu.simulation.history.RowKey;
 import dev.tuvalu.simulation.history.RowValue;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.function.LongToIntFunction;
 
 /**
@@ -106,13 +108,11 @@ final class EqualVersionsEqualRows implements Invariant {
             int shard = keys.getShard(user, schema.shardCount());
             demotions = history.getShard(shard).getDemotions(keys.getHash(user), read.getVersion(shard));
         }
-        ScoreResponse expected = ranker.rankCandidates(
-                        request,
-                        candidateCount,
-                        DenseNetwork.decode(schema, modelSettings, network),
-                        rows,
-                        new SkipReaction(features, keys, rowIndexes, user, demotions))
-                .build();
+        DenseNetwork decoded = DenseNetwork.decode(schema, modelSettings, network);
+        var reaction = new SkipReaction(features, keys, rowIndexes, user, demotions);
+        IntFunction<ScoreResponse> computeResponse = clusterVersion ->
+                ranker.rankCandidates(request, candidateCount, decoded, rows, reaction, clusterVersion).build();
+        ScoreResponse expected = computeResponse.apply(ClusterVersions.MAX_VERSION);
         ScoreResponse actual = response.toBuilder()
                 .clearVersions()
                 .clearDenseVersion()
@@ -121,7 +121,8 @@ final class EqualVersionsEqualRows implements Invariant {
                 .clearTokenReflected()
                 .clearReplica()
                 .build();
-        verify(actual.equals(expected), "Wrong scores=%s: expected=%s, read=%s", actual, expected, read);
+        // A response does not name the cluster version, on which its demoted sums depend.
+        verify(actual.equals(expected) || actual.equals(computeResponse.apply(ClusterVersions.MIN_VERSION)), "Wrong scores=%s: expected=%s, read=%s", actual, expected, read);
     }
 
     private RowValue getExpectedRow(ObservedRead read, RowKey key) {
