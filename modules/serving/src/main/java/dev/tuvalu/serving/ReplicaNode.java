@@ -76,7 +76,8 @@ public final class ReplicaNode {
         this.diskFailures = new DiskFailureMonitor(context.getNanos());
         this.store = new ShardStore(context, memory, false, scorerSettings.activeRowLimit());
         this.reader = new ShardReader(context, cluster, store, shard -> peersByShard.get(shard), this::expectVersion);
-        this.service = new ReplicaService(context, reader, () -> cluster.getView().getClusterVersion());
+        this.service =
+                new ReplicaService(context, reader, () -> cluster.getView().getClusterVersion());
         this.overload = new OverloadDetector(context::getNanos, service.getQueueWait()::getMeanNanos);
     }
 

@@ -106,7 +106,12 @@ public final class ReplicaService implements ScoringService {
     private ScoreResponse buildScores(ScoreRequest request, int candidateCount, RowRead read, SkipReaction reaction) {
         Scratch scratch = getScratch();
         ScoreResponse.Builder response = scratch.ranker.rankCandidates(
-                request, candidateCount, read.getNetwork(scratch.settings), read.getRows(), reaction, clusterVersion.getAsInt());
+                request,
+                candidateCount,
+                read.getNetwork(scratch.settings),
+                read.getRows(),
+                reaction,
+                clusterVersion.getAsInt());
         boolean isStale = reader.isStale(read);
         if (isStale) {
             staleResponses.increment();

@@ -52,7 +52,12 @@ public final class Ranker {
 
     /** Returns a response that has only the per-candidate fields, for a valid request whose keys {@code reaction} holds. */
     public ScoreResponse.Builder rankCandidates(
-            ScoreRequest request, int candidateCount, DenseNetwork network, RowBatch rows, SkipReaction reaction, int clusterVersion) {
+            ScoreRequest request,
+            int candidateCount,
+            DenseNetwork network,
+            RowBatch rows,
+            SkipReaction reaction,
+            int clusterVersion) {
         float[][] probabilities =
                 scorer.scoreCandidates(network, reaction.keys(), rows, reaction.rowIndexes(), candidateCount);
         reserveCandidates(candidateCount);

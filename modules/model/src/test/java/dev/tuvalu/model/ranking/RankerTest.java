@@ -73,7 +73,8 @@ class RankerTest {
                             CANDIDATE_COUNT,
                             network,
                             rows,
-                            TestReactions.createReaction(model, keys, rowIndexes, demotedRows), clusterVersion)
+                            TestReactions.createReaction(model, keys, rowIndexes, demotedRows),
+                            clusterVersion)
                     .build();
         }
 

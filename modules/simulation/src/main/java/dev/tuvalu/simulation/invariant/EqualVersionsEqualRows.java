@@ -110,8 +110,9 @@ final class EqualVersionsEqualRows implements Invariant {
         }
         DenseNetwork decoded = DenseNetwork.decode(schema, modelSettings, network);
         var reaction = new SkipReaction(features, keys, rowIndexes, user, demotions);
-        IntFunction<ScoreResponse> computeResponse = clusterVersion ->
-                ranker.rankCandidates(request, candidateCount, decoded, rows, reaction, clusterVersion).build();
+        IntFunction<ScoreResponse> computeResponse = clusterVersion -> ranker.rankCandidates(
+                        request, candidateCount, decoded, rows, reaction, clusterVersion)
+                .build();
         ScoreResponse expected = computeResponse.apply(ClusterVersions.MAX_VERSION);
         ScoreResponse actual = response.toBuilder()
                 .clearVersions()
@@ -122,7 +123,12 @@ final class EqualVersionsEqualRows implements Invariant {
                 .clearReplica()
                 .build();
         // A response does not name the cluster version, on which its demoted sums depend.
-        verify(actual.equals(expected) || actual.equals(computeResponse.apply(ClusterVersions.MIN_VERSION)), "Wrong scores=%s: expected=%s, read=%s", actual, expected, read);
+        verify(
+                actual.equals(expected) || actual.equals(computeResponse.apply(ClusterVersions.MIN_VERSION)),
+                "Wrong scores=%s: expected=%s, read=%s",
+                actual,
+                expected,
+                read);
     }
 
     private RowValue getExpectedRow(ObservedRead read, RowKey key) {

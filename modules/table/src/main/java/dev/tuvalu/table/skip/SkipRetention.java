@@ -4,22 +4,32 @@ import dev.tuvalu.core.data.KeyBatch;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Selects the users whose skip records one step removes: those without a swipe for {@code ttlMillis}, and the idlest ones of a full segment or shard.
- * The expiry scan's position follows from the clock, so a new owner continues it without any state.
+ * Users with and without demotions have separate limits, so the latter displace the former only when the memory is full. The expiry scan's position follows from the clock, so a new owner continues it without any state.
  *
  * @param ttlMillis the TTL of the users' rows
  * @param previousExpiryMillis the clock of the previous step's {@code ExpiryScan}
  * @param expiryMillis that of this step
  * @param rowCapacity the rows that the shard may have in memory
+ * @param rowCount the rows that it has
  * @param maxMemoryBytes the limit of this node's rows and skip records together; 0 is unlimited
  */
 public record SkipRetention(
-        long ttlMillis, long previousExpiryMillis, long expiryMillis, long rowCapacity, long maxMemoryBytes) {
-    public static final SkipRetention UNLIMITED = new SkipRetention(Long.MAX_VALUE, 0, 0, Long.MAX_VALUE, 0);
+        long ttlMillis,
+        long previousExpiryMillis,
+        long expiryMillis,
+        long rowCapacity,
+        long rowCount,
+        long maxMemoryBytes) {
+    public static final SkipRetention UNLIMITED = new SkipRetention(Long.MAX_VALUE, 0, 0, Long.MAX_VALUE, 0, 0);
 
     static final int MAX_REMOVALS_PER_STEP = 1 << 15;
 
@@ -28,7 +38,10 @@ public record SkipRetention(
     /** With the default rule and one category per swipe, a shard keeps one user per ten rows. */
     private static final double SLOT_BYTES_PER_ROW = (1 + SkipHistory.DEFAULT_LENGTH) * Long.BYTES / 10.0;
 
-    /** The users that a shard keeps with any capacity. */
+    /** A shard keeps a further user with demotions per four rows of its unused capacity, in whose memory a replica can hold her demotions. */
+    private static final double SLOT_BYTES_PER_UNUSED_ROW = (1 + SkipHistory.DEFAULT_LENGTH) * Long.BYTES / 4.0;
+
+    /** The users of each {@link UserSet} that a shard keeps with any capacity. */
     private static final int MIN_SHARD_RECORDS = 1 << 17;
 
     /** Fewer than one segment in a billion exceeds its mean part of the shard's latest users by so many standard deviations. */
@@ -45,78 +58,146 @@ public record SkipRetention(
     private static final int TIE_BITS = 6;
     private static final long NO_CUTOFF = Long.MIN_VALUE;
 
+    /** The users that one limit applies to. */
+    private enum UserSet {
+        ALL,
+        WITH_DEMOTIONS,
+        WITHOUT_DEMOTIONS;
+
+        int countUsers(SkipStore store, int number) {
+            return switch (this) {
+                case ALL -> store.selectHistories(number).getSize();
+                case WITH_DEMOTIONS ->
+                    store.getDemotions().selectSegment(number).getSize();
+                case WITHOUT_DEMOTIONS -> ALL.countUsers(store, number) - WITH_DEMOTIONS.countUsers(store, number);
+            };
+        }
+
+        IntStream streamSlots(SkipStore store, int number) {
+            RecordMap segment = store.selectHistories(number);
+            return segment.streamSlots()
+                    .filter(slot ->
+                            this == ALL || hasDemotions(store, segment.getKey(slot)) == (this == WITH_DEMOTIONS));
+        }
+    }
+
     /** The sums over a shard's segments of histories. */
     private record ShardSize(long recordCount, long usedSlotBytes, long slotCount) {
-        static ShardSize measureShard(SkipStore store) {
+        static ShardSize measureShard(SkipStore store, UserSet users) {
             long recordCount = 0;
             long usedSlotBytes = 0;
             long slotCount = 0;
             for (int number = 0; number < store.getSegmentCount(); number++) {
                 RecordMap segment = store.selectHistories(number);
-                recordCount += segment.getSize();
-                usedSlotBytes += store.estimateHistoryBytes(number);
+                long userCount = users.countUsers(store, number);
+                recordCount += userCount;
+                usedSlotBytes += userCount * segment.getSlotBytes();
                 slotCount += segment.getBlock().capacity();
             }
             return new ShardSize(recordCount, usedSlotBytes, slotCount);
         }
     }
 
-    /** Passes distinct keys to {@code removeUser}, in an order that is equal in all processes. No user of {@code groups} is among them. */
-    void selectUsers(SkipStore store, SwipeGroups groups, BitSet growingSegments, LongConsumer removeUser) {
-        long excessBytes = store.getMemory().computeExcessBytes(maxMemoryBytes);
-        boolean isMemoryFull = excessBytes >= 0;
-        var segments = (BitSet) growingSegments.clone();
-        growingSegments.stream()
-                .filter(number -> countExcessRecords(store, number, isMemoryFull) == 0)
-                .forEach(segments::clear);
-        BitSet shrinkingSegments = selectShrinkingSegments(store, excessBytes);
-        segments.or(shrinkingSegments);
-        long cutoffRecency = selectShardCutoff(store, isMemoryFull);
-        if (cutoffRecency != NO_CUTOFF) {
-            segments.set(0, store.getSegmentCount());
+    /** The removals of one step. */
+    private record Removals(SkipStore store, SwipeGroups groups, Set<Long> keys) {
+        boolean isFull() {
+            return keys.size() >= MAX_REMOVALS_PER_STEP;
         }
-        long firstScan = countScans(previousExpiryMillis, store);
-        long scanCount = Math.min(store.getSegmentCount(), countScans(expiryMillis, store) - firstScan);
-        for (long scan = firstScan; scan < firstScan + scanCount; scan++) {
-            segments.set(Math.floorMod(scan, store.getSegmentCount()));
-        }
-        long remaining = MAX_REMOVALS_PER_STEP;
-        for (int number = segments.nextSetBit(0);
-                number >= 0 && remaining > 0;
-                number = segments.nextSetBit(number + 1)) {
+
+        /** Returns the keys of those {@code slots} whose users have no swipe in the step, the idlest first. */
+        Stream<Long> sortKeys(int number, IntStream slots) {
             RecordMap segment = store.selectHistories(number);
-            int excessCount = shrinkingSegments.get(number)
-                    ? segment.getSize() - computeShrinkTarget(segment)
-                    : countExcessRecords(store, number, isMemoryFull);
-            IntStream slots = excessCount > 0
-                    ? segment.streamSlots()
-                    : segment.streamSlots()
-                            .filter(slot -> expiryMillis - getClockMillis(segment, slot) > ttlMillis
-                                    || getRecency(segment, slot) < cutoffRecency);
-            long[] keys = slots.filter(slot -> !groups.containsUser(segment.getKey(slot)))
+            return slots.filter(slot -> !groups.containsUser(segment.getKey(slot)))
                     .boxed()
                     .sorted(Comparator.<Integer>comparingLong(slot -> getRecency(segment, slot))
                             .thenComparingLong(segment::getKey))
-                    .limit(excessCount > 0 ? Math.min(excessCount, remaining) : remaining)
-                    .mapToLong(segment::getKey)
-                    .toArray();
-            for (long key : keys) {
-                removeUser.accept(key);
-            }
-            remaining -= keys.length;
+                    .map(segment::getKey);
+        }
+
+        void addKeys(Stream<Long> removedKeys) {
+            removedKeys.limit(MAX_REMOVALS_PER_STEP - keys.size()).forEachOrdered(keys::add);
+        }
+
+        /**
+         * Adds {@code count} users of a segment's idler half, first those without demotions. The other half stays in any case, because idle users with
+         * demotions would otherwise displace the histories that lead to new ones.
+         */
+        void addIdlestUsers(int number, UserSet users, int count) {
+            int userCount = users.countUsers(store, number);
+            int idleCount = Math.min(userCount / 2, userCount - (int) computeMinSegmentRecords(store));
+            addKeys(sortKeys(number, users.streamSlots(store, number))
+                    .limit(users == UserSet.ALL ? Math.max(count, idleCount) : count)
+                    .sorted(Comparator.comparing(key -> hasDemotions(store, key)))
+                    .limit(count));
         }
     }
 
-    private int countExcessRecords(SkipStore store, int number, boolean isMemoryFull) {
-        RecordMap segment = store.selectHistories(number);
-        double limit = rowCapacity * SLOT_BYTES_PER_ROW / store.getSegmentCount() / segment.getSlotBytes();
-        if (isMemoryFull) {
-            limit = Math.min(limit, segment.getMaxSize() - (double) segment.getMaxSize() / (2 * EVICTION_DIVISOR));
+    /** Passes distinct keys to {@code removeUser}, in an order that is equal in all processes. No user of {@code groups} is among them. */
+    void selectUsers(SkipStore store, SwipeGroups groups, BitSet growingSegments, LongConsumer removeUser) {
+        var removals = new Removals(store, groups, new LinkedHashSet<>());
+        long firstScan = countScans(previousExpiryMillis, store);
+        long scanCount = Math.min(store.getSegmentCount(), countScans(expiryMillis, store) - firstScan);
+        for (long scan = firstScan; scan < firstScan + scanCount && !removals.isFull(); scan++) {
+            int number = Math.floorMod(scan, store.getSegmentCount());
+            RecordMap segment = store.selectHistories(number);
+            removals.addKeys(removals.sortKeys(
+                    number,
+                    segment.streamSlots().filter(slot -> expiryMillis - getClockMillis(segment, slot) > ttlMillis)));
         }
-        if (segment.getSize() <= Math.max(limit, computeMinSegmentLimit(store))) {
+        long excessBytes = store.getMemory().computeExcessBytes(maxMemoryBytes);
+        if (excessBytes >= 0) {
+            selectShrinkingSegments(store, excessBytes).stream()
+                    .takeWhile(_ -> !removals.isFull())
+                    .forEach(number -> {
+                        RecordMap segment = store.selectHistories(number);
+                        removals.addIdlestUsers(
+                                number, UserSet.ALL, Math.max(0, segment.getSize() - computeShrinkTarget(segment)));
+                    });
+            selectExcessUsers(removals, UserSet.ALL, /* maxSlotBytes= */ 0, growingSegments::get);
+        }
+        double slotBytes = rowCapacity * SLOT_BYTES_PER_ROW;
+        selectExcessUsers(removals, UserSet.WITHOUT_DEMOTIONS, slotBytes, growingSegments::get);
+        // This limit falls as the rows grow, and users reach it without a new history.
+        double unusedRowBytes = Math.max(0, rowCapacity - rowCount) * SLOT_BYTES_PER_UNUSED_ROW;
+        selectExcessUsers(removals, UserSet.WITH_DEMOTIONS, slotBytes + unusedRowBytes, _ -> true);
+        removals.keys().forEach(removeUser::accept);
+    }
+
+    /** Selects the idlest {@code users} beyond {@code maxSlotBytes} of the shard. For all users, the limit is instead what fits without growth. */
+    private static void selectExcessUsers(Removals removals, UserSet users, double maxSlotBytes, IntPredicate canGrow) {
+        SkipStore store = removals.store();
+        ShardSize size = ShardSize.measureShard(store, users);
+        if (size.recordCount() <= MIN_SHARD_RECORDS) {
+            return;
+        }
+        long cutoffRecency = size.usedSlotBytes() > maxSlotBytes ? selectShardCutoff(store, users, size) : NO_CUTOFF;
+        for (int number = 0; number < store.getSegmentCount() && !removals.isFull(); number++) {
+            RecordMap segment = store.selectHistories(number);
+            int excessCount = canGrow.test(number) ? countExcessRecords(store, users, number, maxSlotBytes) : 0;
+            if (excessCount > 0) {
+                removals.addIdlestUsers(number, users, excessCount);
+            } else if (cutoffRecency != NO_CUTOFF) {
+                removals.addKeys(removals.sortKeys(
+                        number,
+                        users.streamSlots(store, number).filter(slot -> getRecency(segment, slot) < cutoffRecency)));
+            }
+        }
+    }
+
+    private static int countExcessRecords(SkipStore store, UserSet users, int number, double maxSlotBytes) {
+        RecordMap segment = store.selectHistories(number);
+        double limit = users == UserSet.ALL
+                ? segment.getMaxSize() - (double) segment.getMaxSize() / (2 * EVICTION_DIVISOR)
+                : maxSlotBytes / store.getSegmentCount() / segment.getSlotBytes();
+        int userCount = users.countUsers(store, number);
+        if (userCount <= limit || userCount <= computeMinSegmentLimit(store)) {
             return 0;
         }
-        return segment.getSize() - (int) Math.max(limit - limit / EVICTION_DIVISOR, computeMinSegmentRecords(store));
+        return userCount - (int) Math.max(limit - limit / EVICTION_DIVISOR, computeMinSegmentRecords(store));
+    }
+
+    private static boolean hasDemotions(SkipStore store, long key) {
+        return store.getDemotions().selectSegment(key).containsKey(key);
     }
 
     /** Returns the largest segments if the rows need the records' memory, as many as free {@code excessBytes}. */
@@ -127,7 +208,7 @@ public record SkipRetention(
         if (remainingBytes <= 0) {
             return segments;
         }
-        long meanSlotCount = ShardSize.measureShard(store).slotCount() / store.getSegmentCount();
+        long meanSlotCount = ShardSize.measureShard(store, UserSet.ALL).slotCount() / store.getSegmentCount();
         for (int number = 0; number < store.getSegmentCount() && remainingBytes > 0; number++) {
             RecordMap segment = store.selectHistories(number);
             if (segment.getBlock().capacity() >= meanSlotCount
@@ -145,19 +226,18 @@ public record SkipRetention(
     }
 
     /**
-     * Returns the recency below which a shard evicts its records, if it is full and too small for the segments' own limits.
+     * Returns the recency below which a full shard evicts its {@code users}, if it is too small for the segments' own limits.
      * Those must allow for the uneven division of the latest users, which at thousands of segments multiplies their number.
      */
-    private long selectShardCutoff(SkipStore store, boolean isMemoryFull) {
-        ShardSize size = ShardSize.measureShard(store);
+    private static long selectShardCutoff(SkipStore store, UserSet users, ShardSize size) {
         if (size.recordCount() <= MIN_SHARD_RECORDS + MIN_SHARD_RECORDS / EVICTION_DIVISOR
-                || size.recordCount() > computeMinSegmentLimit(store) * store.getSegmentCount()
-                || (!isMemoryFull && size.usedSlotBytes() <= rowCapacity * SLOT_BYTES_PER_ROW)) {
+                || size.recordCount() > computeMinSegmentLimit(store) * store.getSegmentCount()) {
             return NO_CUTOFF;
         }
         long[] recencies = IntStream.range(0, store.getSegmentCount())
                 .mapToObj(store::selectHistories)
-                .flatMapToLong(segment -> segment.streamSlots().mapToLong(slot -> getRecency(segment, slot)))
+                .flatMapToLong(segment ->
+                        users.streamSlots(store, segment.number()).mapToLong(slot -> getRecency(segment, slot)))
                 .toArray();
         Arrays.sort(recencies);
         int evictedCount = Math.min(recencies.length - MIN_SHARD_RECORDS, recencies.length / EVICTION_DIVISOR);

@@ -2,7 +2,6 @@ package dev.tuvalu.table.skip;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.tuvalu.core.cluster.SwipeTime;
 import dev.tuvalu.core.data.SwipeKind;
 import dev.tuvalu.core.proto.SkipChanges;
@@ -11,6 +10,8 @@ import dev.tuvalu.table.memory.TableMemory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -22,36 +23,36 @@ class SkipHistoryTest {
     private static final long USER = 1;
     private static final long OWNER_TIME = (1L << 43) + 1000;
 
-    private record Swipe(long time, SwipeKind kind, List<Long> tags) {
-        Swipe withTime(long otherTime) {
-            return new Swipe(otherTime, kind, tags);
-        }
-    }
+    private record Swipe(long time, SwipeKind kind, List<Long> tags) {}
 
-    /** The reference has the same swipes in their order, and in the format of cluster version 1, in which every approval is weak. */
     @ParameterizedTest
     @CsvSource({"12, 4, 1", "12, 4, 3", "3, 1, 1", "64, 32, 8"})
     void ordersExactTimesInAnyOrderOfArrivalWithGapsOfUpToAMonth(int window, int duration, int maxTagCount) {
         var rule = new SkipRule(window, duration);
         var random = new Random(window + maxTagCount);
         for (int trial = 0; trial < 50; trial++) {
-            var swipes = new ArrayList<Swipe>();
-            long clockNanos = 0;
-            for (int index = random.nextInt(1, 3 * window); index > 0; index--) {
-                clockNanos += 5000 + (Duration.ofDays(30).toNanos() >> random.nextInt(50));
-                swipes.add(new Swipe(
-                        SwipeTime.encodeExactTime(clockNanos),
-                        random.nextInt(3) > 0 ? SwipeKind.SKIP : SwipeKind.WEAK_APPROVAL,
-                        random.longs(random.nextInt(1, maxTagCount + 1), 1, 20)
-                                .distinct()
-                                .boxed()
-                                .toList()));
-            }
-            ByteString expected = computeHistory(
-                    rule, swipes.stream().map(swipe -> swipe.withTime(0)).toList());
+            List<Swipe> swipes = drawSwipes(random, window, maxTagCount, SwipeKind.WEAK_APPROVAL);
+            List<Long> expected = computeExpectedHistory(rule, swipes);
 
             assertThat(computeHistory(rule, swipes)).isEqualTo(expected);
             Collections.shuffle(swipes, random);
+            assertThat(computeHistory(rule, swipes)).isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 4, 1", "12, 4, 3", "3, 1, 1", "64, 32, 8"})
+    void approvalsCancelExactlyTheEarlierSkipsAcrossGapsOfUpToAMonth(int window, int duration, int maxTagCount) {
+        var rule = new SkipRule(window, duration);
+        var random = new Random(window + maxTagCount);
+        for (int trial = 0; trial < 50; trial++) {
+            List<Swipe> swipes = drawSwipes(random, window, maxTagCount, SwipeKind.APPROVAL);
+            List<Long> expected = computeExpectedHistory(rule, swipes);
+
+            assertThat(computeHistory(rule, swipes)).isEqualTo(expected);
+            // A skip that arrives after its approval has left the history escapes it, as SkipStoreTest shows.
+            Collections.shuffle(swipes, random);
+            swipes.sort(Comparator.comparing(swipe -> swipe.kind() == SwipeKind.APPROVAL));
             assertThat(computeHistory(rule, swipes)).isEqualTo(expected);
         }
     }
@@ -66,8 +67,7 @@ class SkipHistoryTest {
                 .toList();
 
         assertThat(computeHistory(rule, List.of(swipes.get(0), swipes.get(3), swipes.get(1), swipes.get(2))))
-                .isEqualTo(computeHistory(
-                        rule, swipes.stream().map(swipe -> swipe.withTime(0)).toList()));
+                .isEqualTo(computeExpectedHistory(rule, swipes));
     }
 
     @Test
@@ -83,8 +83,47 @@ class SkipHistoryTest {
                 .isEqualTo(computeHistory(rule, List.of(first, exact, second)));
     }
 
+    /** Returns swipes in the order of their times, of which a third have {@code approvalKind}. */
+    private static List<Swipe> drawSwipes(Random random, int window, int maxTagCount, SwipeKind approvalKind) {
+        var swipes = new ArrayList<Swipe>();
+        long clockNanos = 0;
+        for (int index = random.nextInt(1, 3 * window); index > 0; index--) {
+            clockNanos += 5000 + (Duration.ofDays(30).toNanos() >> random.nextInt(50));
+            swipes.add(new Swipe(
+                    SwipeTime.encodeExactTime(clockNanos),
+                    random.nextInt(3) > 0 ? SwipeKind.SKIP : approvalKind,
+                    random.longs(random.nextInt(1, maxTagCount + 1), 1, 20)
+                            .distinct()
+                            .boxed()
+                            .toList()));
+        }
+        return swipes;
+    }
+
+    /** Returns every bit of the entries that {@code swipes}, which are in the order of their times, leave in a snapshot. */
+    private static List<Long> computeExpectedHistory(SkipRule rule, List<Swipe> swipes) {
+        var entries = new ArrayList<Long>();
+        var approvedTags = new HashSet<Long>();
+        int swipeCount = 0;
+        int olderSkipCount = 0;
+        for (Swipe swipe : swipes.reversed()) {
+            boolean isSkip = swipe.kind() == SwipeKind.SKIP;
+            boolean isRetained = ++swipeCount <= rule.duration() || (isSkip && ++olderSkipCount < rule.window());
+            for (int index = 0; isRetained && index < swipe.tags().size(); index++) {
+                long tag = swipe.tags().get(index);
+                long entry = SwipeEntry.createEntry(swipe.kind(), tag, index > 0);
+                entries.add(approvedTags.contains(tag) ? SwipeEntry.cancelSkipOf(entry, tag) : entry);
+            }
+            if (swipe.kind() == SwipeKind.APPROVAL) {
+                approvedTags.addAll(swipe.tags());
+            }
+        }
+        entries.set(0, SwipeEntry.setGap(entries.getFirst(), rule.duration()));
+        return entries;
+    }
+
     /** Commits one step per swipe on an owner and its standby. */
-    private static ByteString computeHistory(SkipRule rule, List<Swipe> swipes) {
+    private static List<Long> computeHistory(SkipRule rule, List<Swipe> swipes) {
         try (var memory = new TableMemory()) {
             var owner = new SkipStore(1, true, memory);
             var standby = new SkipStore(1, true, memory);
@@ -101,15 +140,10 @@ class SkipHistoryTest {
             }
             standby.importSegment(0, standby.exportSegment(0, true));
             assertThat(standby.digestHistories(0)).isEqualTo(owner.digestHistories(0));
-            // The first gap is the duration, which cluster version 1 omits.
-            byte[] entries = owner.encodeHistory(USER).toByteArray();
-            Bytes.putLong(entries, 0, SwipeEntry.setGap(Bytes.getLong(entries, 0), 0));
-            // That version also gives a weak approval the kind bits of any other.
-            for (int offset = 0; offset < entries.length; offset += Long.BYTES) {
-                long entry = Bytes.getLong(entries, offset);
-                Bytes.putLong(entries, offset, entry | (long) SwipeEntry.countNonSkip(entry) << SwipeEntry.TAG_BITS);
-            }
-            return ByteString.copyFrom(entries);
+            byte[] bytes = owner.encodeHistory(USER).toByteArray();
+            return IntStream.range(0, bytes.length / Long.BYTES)
+                    .mapToObj(index -> Bytes.getLong(bytes, index * Long.BYTES))
+                    .toList();
         }
     }
 }

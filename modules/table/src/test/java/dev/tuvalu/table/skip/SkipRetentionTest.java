@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SkipRetentionTest {
     private static final int MIN_USER_COUNT = 131_072;
@@ -25,6 +26,7 @@ class SkipRetentionTest {
     private long version;
     private long userCount;
     private boolean isTimeFrozen;
+    private int skipCount = 1;
 
     /** The shard clock stands still, so only the swipes' times order the users. */
     @ParameterizedTest
@@ -56,7 +58,7 @@ class SkipRetentionTest {
 
     @Test
     void recordsShrinkWhenTheRowsGrowAfterThem() {
-        SkipStore store = createLargeStore();
+        SkipStore store = createLargeStore(/* demotedCount= */ 0);
         long maxMemoryBytes = memory.getSkipRecordBytes();
         new TableAllocator(memory, TableMemory.BlockKind.PAGE).allocateBlock(maxMemoryBytes / 2);
 
@@ -70,7 +72,7 @@ class SkipRetentionTest {
 
     @Test
     void rowsTakeTheRecordsMemoryWhileTheMachineIsShort() {
-        SkipStore store = createLargeStore();
+        SkipStore store = createLargeStore(/* demotedCount= */ 0);
         var pages = new TableAllocator(memory, TableMemory.BlockKind.PAGE);
         long recordBytes = memory.getSkipRecordBytes();
         long slabBytes = sumSlabBytes();
@@ -90,11 +92,55 @@ class SkipRetentionTest {
         assertThat(countUsers(store, userCount - MIN_USER_COUNT)).isEqualTo(MIN_USER_COUNT);
     }
 
-    private SkipStore createLargeStore() {
+    @Test
+    void usersWithoutDemotionsYieldTheirMemoryFirst() {
+        SkipStore store = createLargeStore(/* demotedCount= */ 20_000);
+        long maxMemoryBytes = memory.getSkipRecordBytes();
+
+        while (userCount < 800_000) {
+            addUsers(store, STEP_USER_COUNT, maxMemoryBytes);
+        }
+
+        assertThat(memory.getSkipRecordBytes()).isLessThanOrEqualTo(maxMemoryBytes + maxMemoryBytes / 16);
+        assertThat(countUsers(store, 0) - countUsers(store, 20_000)).isEqualTo(20_000);
+        assertThat(countUsers(store, 20_000)).isLessThan(600_000);
+    }
+
+    @Test
+    void idleUsersWithDemotionsLeaveHalfOfAFullMemoryToTheLatestUsers() {
+        SkipStore store = createLargeStore(/* demotedCount= */ 500_000);
+        long maxMemoryBytes = memory.getSkipRecordBytes();
+
+        while (userCount < 800_000) {
+            addUsers(store, STEP_USER_COUNT, maxMemoryBytes);
+        }
+
+        assertThat(countUsers(store, 600_000)).isEqualTo(200_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A full memory evicts histories, and their demotions",
+            withExceptions = AssertionError.class)
+    void demotionsStayWhenTheirHistoriesExceedTheMemory() {
+        var store = new SkipStore(64, /* hasHistories= */ true, memory);
+        skipCount = SkipRule.REQUIRED_SKIP_COUNT;
+
+        while (userCount < 200_000) {
+            addUsers(store, STEP_USER_COUNT, /* maxMemoryBytes= */ 32 * MIB);
+        }
+
+        assertThat(countUsers(store, 0)).isEqualTo(userCount);
+    }
+
+    /** Returns a store of 500,000 users, of whom the first {@code demotedCount} have demotions. */
+    private SkipStore createLargeStore(int demotedCount) {
         var store = new SkipStore(64, /* hasHistories= */ true, memory);
         while (userCount < 500_000) {
+            skipCount = userCount < demotedCount ? SkipRule.REQUIRED_SKIP_COUNT : 1;
             addUsers(store, STEP_USER_COUNT, /* maxMemoryBytes= */ 0);
         }
+        skipCount = 1;
         return store;
     }
 
@@ -102,14 +148,20 @@ class SkipRetentionTest {
         return memory.getUsedBytes() + memory.getSkipRecordBytes() + memory.getUnusedBytes();
     }
 
-    /** Commits a step in which each of {@code count} new users skips once, at the time of her number unless that is frozen. */
+    /** Commits a step in which each of {@code count} new users has {@link #skipCount} skips, at the time of her number unless that is frozen. */
     private void addUsers(SkipStore store, int count, long maxMemoryBytes) {
         var swipes = new SwipeList();
         for (int index = 0; index < count; index++, userCount++) {
-            swipes.addSwipe(
-                    KeyBatch.hashKey(0, userCount), isTimeFrozen ? 0 : userCount, SwipeKind.SKIP, TAGS, TAGS.length);
+            for (int skip = 0; skip < skipCount; skip++) {
+                swipes.addSwipe(
+                        KeyBatch.hashKey(0, userCount),
+                        isTimeFrozen ? 0 : userCount,
+                        SwipeKind.SKIP,
+                        TAGS,
+                        TAGS.length);
+            }
         }
-        var retention = new SkipRetention(Long.MAX_VALUE, 0, 0, Long.MAX_VALUE, maxMemoryBytes);
+        var retention = new SkipRetention(Long.MAX_VALUE, 0, 0, Long.MAX_VALUE, 0, maxMemoryBytes);
         store.applyChanges(
                 ++version, 0, encoder.encodeSwipes(store, swipes, NewUsers.NONE, userCount, retention), _ -> true);
         store.getDemotions().publishChanges();

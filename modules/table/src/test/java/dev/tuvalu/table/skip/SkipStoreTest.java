@@ -265,7 +265,7 @@ class SkipStoreTest {
     void recordsExpireWithinASecondAndAFiftiethOfTheTtlAfterTheLatestSwipe() {
         demoteUsers(0, 8);
         for (clockMillis = 10; clockMillis <= 6130; clockMillis += 10) {
-            var retention = new SkipRetention(5000, clockMillis - 10, clockMillis, Long.MAX_VALUE, 0);
+            var retention = new SkipRetention(5000, clockMillis - 10, clockMillis, Long.MAX_VALUE, 0, 0);
             commitSwipes(clockMillis == 2000 ? List.of(createSkip(3, 0)) : List.of(), retention);
             if (clockMillis == 5000) {
                 assertThat(countDemotedUsers(0, 8)).isEqualTo(8);
@@ -284,7 +284,7 @@ class SkipStoreTest {
             clockMillis += 1024;
             commitSwipes(
                     listRuns(first, first + 1000),
-                    new SkipRetention(Long.MAX_VALUE, 0, 0, rowCapacity, maxMemoryBytes));
+                    new SkipRetention(Long.MAX_VALUE, 0, 0, rowCapacity, 0, maxMemoryBytes));
         }
 
         assertThat(countDemotedUsers(300_000 - 131_072, 300_000)).isEqualTo(131_072);
@@ -294,9 +294,9 @@ class SkipStoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A shard keeps the records of one user per ten rows", withExceptions = AssertionError.class)
     void demotionsStayWhileTheShardHasCapacityForTheRowsOfAllUsers() {
-        var retention = new SkipRetention(Long.MAX_VALUE, 0, 0, /* rowCapacity= */ 1_000_000, 0);
+        var retention =
+                new SkipRetention(Long.MAX_VALUE, 0, 0, /* rowCapacity= */ 1_000_000, /* rowCount= */ 1_000_000, 0);
         demoteUsers(0, 100);
 
         for (int first = 1000; first < 200_000; first += 1000) {
@@ -309,6 +309,21 @@ class SkipStoreTest {
         }
 
         assertThat(countDemotedUsers(0, 100)).isEqualTo(100);
+    }
+
+    @Test
+    void demotionsUseTheCapacityThatTheRowsLeaveUnused() {
+        for (int first = 0; first < 250_000; first += 5000) {
+            clockMillis += 1024;
+            commitSwipes(listRuns(first, first + 5000), new SkipRetention(Long.MAX_VALUE, 0, 0, 1_000_000, first, 0));
+        }
+        assertThat(countDemotedUsers(0, 250_000)).isEqualTo(250_000);
+
+        for (int step = 0; step < 8; step++) {
+            commitSwipes(List.of(), new SkipRetention(Long.MAX_VALUE, 0, 0, 1_000_000, 1_000_000, 0));
+        }
+
+        assertThat(countDemotedUsers(0, 250_000)).isBetween(131_072L, 150_000L);
     }
 
     @Test

@@ -43,12 +43,14 @@ final class SkipStepBuilder {
             NewUsers newUsers,
             ExpiryScan nextScan,
             long rowCapacity,
+            long rowCount,
             long nowNanos) {
         var retention = new SkipRetention(
                 ttlMillis,
                 step.getExpiryScan().getClockMillis(),
                 nextScan.getClockMillis(),
                 rowCapacity,
+                rowCount,
                 maxMemoryBytes);
         setChanges(step, encoder.encodeSwipes(store, swipes, newUsers, SwipeTime.readTime(clock, nowNanos), retention));
     }

@@ -126,6 +126,7 @@ final class SparseStepBuilder implements StepBuilder {
                 accumulator.listNewUsers(step.getClockMillis()),
                 encoder.getExpiryScan(),
                 Math.min(maxShardRows, Math.min(getRowCapacity(step), getMemoryCapacity())),
+                state.getRowCount(),
                 loop.getNanos());
         accumulator.clear();
         setColumns(step.setExpiryScan(encoder.getExpiryScan()), encoded);
