@@ -21,9 +21,6 @@ public final class LabelWeights {
     /** A higher weight would let one event move its label's mean weight, and with it the odds of all predictions, by over 3%. */
     private static final double MAX_RATIO_IN_MEANS = 32;
 
-    /** A cap in the gradients biases the predictions, so it spares the weights of ordinary sampling. The means only scale the gradients. */
-    static final double MAX_RATIO_IN_GRADIENTS = 1024;
-
     /** The mean weight of fewer events caps no weight. */
     private static final double MIN_CAPPING_EVENTS = 8;
 

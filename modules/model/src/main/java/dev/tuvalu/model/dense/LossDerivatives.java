@@ -3,6 +3,7 @@ package dev.tuvalu.model.dense;
 import static dev.tuvalu.model.dense.InputBlock.BLOCK_SIZE;
 
 import dev.tuvalu.core.data.EventLabels;
+import dev.tuvalu.model.WeightLimit;
 import dev.tuvalu.model.late.LabelBlock;
 import dev.tuvalu.model.late.ObjectiveLimiter;
 import dev.tuvalu.model.math.VectorMath;
@@ -69,6 +70,7 @@ final class LossDerivatives {
     private long limitedMask;
 
     private @Nullable ObjectiveLimiter limiter;
+    private WeightLimit weightLimit = new WeightLimit();
 
     /** The part of the past positive labels that arrived late. */
     private double lateShare;
@@ -97,6 +99,7 @@ final class LossDerivatives {
     void setPastLabels(DenseNetwork network, int objective, ObjectiveLimiter objectiveLimiter) {
         LabelWeights past = network.getLabelWeights();
         limiter = past.getEventCount(objective, 0) > MIN_LIMITER_NEGATIVES ? objectiveLimiter : null;
+        weightLimit = objectiveLimiter.getWeightLimit();
         dispersion = (float) past.getDispersion(objective);
         meanVariance = (float) past.getVarianceAtMean(objective);
         lateFactor = (float) past.getLateLabels().getScaleFactor(objective, network.getGlobalBias(objective));
@@ -107,8 +110,7 @@ final class LossDerivatives {
     /** Reads the {@code count} events from index {@code first} of {@code probabilities} and {@code labels}. */
     void computeDerivatives(
             LabelWeights past, int objective, float[] probabilities, EventLabels labels, int first, int count) {
-        past.readCappedLabels(
-                labels, objective, first, count, labelValues, eventWeights, LabelWeights.MAX_RATIO_IN_GRADIENTS);
+        past.readCappedLabels(labels, objective, first, count, labelValues, eventWeights, weightLimit.getMaxRatio());
         for (int event = 0; event < count; event++) {
             float probability = removeLabelWeights(probabilities[first + event]);
             var positiveWeight = (float) (eventWeights[event] * labelValues[event] * weightFactors[1]);
@@ -119,6 +121,7 @@ final class LossDerivatives {
                     positiveWeight * (probability - 1) + negativeWeight * probability,
                     positiveWeight + negativeWeight);
         }
+        weightLimit.recordRatio(findMaxWeight(count));
         lateMask = labels.getLateMask(first, count);
         for (long mask = lateMask; mask != 0; mask &= mask - 1) {
             int event = Long.numberOfTrailingZeros(mask);
@@ -166,6 +169,14 @@ final class LossDerivatives {
                 errors[event] *= Math.max(-MAX_REVERSED_ERROR, 1 - ratio * ratio);
             }
         }
+    }
+
+    private float findMaxWeight(int count) {
+        float maxWeight = 0;
+        for (int event = 0; event < count; event++) {
+            maxWeight = weights[event] > maxWeight ? weights[event] : maxWeight;
+        }
+        return maxWeight;
     }
 
     private void setDerivatives(int event, float error, float weight) {

@@ -2,6 +2,7 @@ package dev.tuvalu.model.late;
 
 import dev.tuvalu.core.data.KeyBatch;
 import dev.tuvalu.core.data.RowBatch;
+import dev.tuvalu.model.WeightLimit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class ObjectiveLimiter {
             Comparator.comparingLong(LabelStatistics::getEventCount);
 
     private final LabelStatistics total = LabelStatistics.createForAllEvents();
+    private final WeightLimit weightLimit = new WeightLimit();
     private final List<LabelStatistics> eventStatistics = new ArrayList<>();
 
     /** Null until the first late label. */
@@ -50,9 +52,14 @@ public final class ObjectiveLimiter {
     void startBatch(TrainedRows rows) {
         batch = rows;
         batchIndex++;
+        weightLimit.startBatch();
         if (cache != null) {
             findRowStatistics(cache);
         }
+    }
+
+    public WeightLimit getWeightLimit() {
+        return weightLimit;
     }
 
     private void findRowStatistics(StatisticsCache source) {

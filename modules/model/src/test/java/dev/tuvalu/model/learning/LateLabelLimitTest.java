@@ -3,6 +3,7 @@ package dev.tuvalu.model.learning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.math.StatsAccumulator;
 import com.google.protobuf.ByteString;
 import com.typesafe.config.Config;
 import dev.tuvalu.core.data.EventBatch;
@@ -120,7 +121,6 @@ class LateLabelLimitTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The event's gradient counts as 1,024 events", withExceptions = AssertionError.class)
     void oneWeightOfAMillionLeavesOtherPredictionsCalibrated() {
         assertCalibratedAfterWeightOfAMillion(2_000);
     }
@@ -142,9 +142,17 @@ class LateLabelLimitTest {
                         new Event(swipe.user, swipe.clip, swipe.positiveMask, 0, swipe.isPositive(LIKE) ? 1 : 200))
                 .toList();
 
-        trainEvents(mixEvents(samples, drawSwipes(200_000)), 500);
+        List<Event> events = mixEvents(samples, drawSwipes(200_000));
+        trainEvents(events.subList(0, 50_000), 500);
 
-        assertThat(measureCalibration(viralSwipes, LIKE)).isBetween(0.5, 2.0);
+        // Each sampled event moves the clip, so a single measurement varies by a factor of 10.
+        var calibrations = new StatsAccumulator();
+        for (List<Event> part : Lists.partition(events.subList(50_000, events.size()), 2500)) {
+            trainEvents(part, 500);
+            calibrations.add(measureCalibration(viralSwipes.subList(0, 1000), LIKE));
+        }
+
+        assertThat(calibrations.mean()).isBetween(0.5, 2.0);
     }
 
     @Test
