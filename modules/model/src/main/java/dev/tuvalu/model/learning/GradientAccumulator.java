@@ -80,7 +80,7 @@ public final class GradientAccumulator implements RowUpdates {
 
     @Override
     public void initializeRow(int index, short[] weights, int offset) {
-        if (skipFeatures.isUserFeature(getKeys().getFeature(index))) {
+        if (skipFeatures.isUserTable(getKeys().getFeature(index))) {
             newUserIndexes.set(index);
         }
         optimizer.initializeRow(getKeys().getFeature(index), getKeys().getId(index), weights, offset);

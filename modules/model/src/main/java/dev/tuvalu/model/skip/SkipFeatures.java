@@ -10,6 +10,7 @@ import java.time.Duration;
 /** The <i>user</i> and the <i>category</i> of the reaction to skips: the first responsive feature of each side. Immutable. */
 public final class SkipFeatures {
     private final int userFeature;
+    private final int userTable;
     private final int categoryFeature;
     private final Duration userTtl;
 
@@ -19,14 +20,16 @@ public final class SkipFeatures {
     public SkipFeatures(Schema schema, ModelSettings settings) {
         categoryFeature = settings.findResponsiveFeature(schema, Schema.Side.CANDIDATE);
         userFeature = categoryFeature < 0 ? -1 : settings.findResponsiveFeature(schema, Schema.Side.REQUEST);
+        userTable = userFeature < 0 ? -1 : schema.getFeature(userFeature).table();
         userTtl =
                 userFeature < 0 ? Duration.ZERO : schema.getFeature(userFeature).ttl();
         categorySeed =
                 userFeature < 0 ? 0 : schema.getFeature(categoryFeature).name().hashCode();
     }
 
-    public boolean isUserFeature(int feature) {
-        return feature == userFeature;
+    /** {@code table} is the feature of a row's key, which the user's feature may share. */
+    public boolean isUserTable(int table) {
+        return table == userTable;
     }
 
     /** Returns zero if there is no reaction. */
