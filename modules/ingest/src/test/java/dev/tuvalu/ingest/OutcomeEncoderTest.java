@@ -95,7 +95,7 @@ class OutcomeEncoderTest {
             [watch, like] | skip_below = 3    | 1   | 1   | false | APPROVAL
             [watch, like] | skip_below = 3    | 1   | 0.2 | false | SKIP
             [watch, like] | skip_below = 3    | 1   | 0   | true  | NO_SWIPE
-            [watch, like] | skip_below = 3    | 90  | 1   | true  | NO_SWIPE
+            [watch, like] | skip_below = 3    | 90  | 1   | true  | LATE_APPROVAL
             [watch, like] | skip_below = null | 0   |     | false | SKIP
             [watch, like] | skip_below = null | 0.1 |     | false | APPROVAL
             [like, watch] | skip_below = null | 25  | 0   | false | SKIP

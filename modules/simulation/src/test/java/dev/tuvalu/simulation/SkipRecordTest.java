@@ -30,7 +30,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The reaction to skips on every replica of a cluster. Each swipe is a batch, which has one event of each user. */
 class SkipRecordTest {
@@ -41,6 +40,7 @@ class SkipRecordTest {
     private static final String LATE_PREFIX = "late-";
     private static final long[] USERS = LongStream.range(100, 112).toArray();
     private static final List<Long> CATEGORIES = List.of(0L, 1L, 2L);
+    private static final int CLIP_FEATURE = 1;
     private static final int CATEGORY_FEATURE = 3;
 
     @TempDir
@@ -184,11 +184,26 @@ class SkipRecordTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A late event does not identify its swipe", withExceptions = AssertionError.class)
     void aLateLikeCancelsTheSkipOfItsOwnSwipe() {
         var scenario = Scenario.startIdle(OBJECTIVES_SPEC);
 
         assertDemotions(scenario, sendSwipes(scenario, "skip 0, late-like 0, skip 0, late-like 0, skip 0"));
+    }
+
+    /** A suffix of the category is the clip. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            skip 0/1, skip 0/2, skip 0/3, late-like 0/2                                 | false
+            skip 0/1, skip 0/2, view 0/3, late-like 0/3, skip 0/4                       | false
+            skip 0/1, skip 0/2, skip 0/3, skip 0/4, late-like 0/1                       | true
+            finish 0/1, view 1/2, view 1/3, skip 0/4, skip 0/5, skip 0/6, late-like 0/1 | true
+            skip 0/1, skip 0/2, skip 0/3 true, late-like 0/3                            | true
+            skip 0/1, skip 0/2, skip 0/3, late-hate 0/3                                 | true
+            """)
+    void aLateLikeCancelsNoSkipAfterItsOwnSwipe(String swipes, boolean isDemoted) {
+        var scenario = Scenario.startIdle(OBJECTIVES_SPEC);
+
+        assertDemotions(scenario, sendSwipes(scenario, swipes), isDemoted ? new int[] {0} : new int[0]);
     }
 
     @ParameterizedTest
@@ -324,8 +339,12 @@ class SkipRecordTest {
             if (fields.length > 2) {
                 batch.setSkips(repeatByte(Boolean.parseBoolean(fields[2]) ? 1 : 0));
             }
+            String[] ids = fields[1].split("/", -1);
             for (int event = 0; event < USERS.length; event++) {
-                batch.getColumnsBuilder(CATEGORY_FEATURE).setIds(event, Long.parseLong(fields[1]));
+                batch.getColumnsBuilder(CATEGORY_FEATURE).setIds(event, Long.parseLong(ids[0]));
+                if (ids.length > 1) {
+                    batch.getColumnsBuilder(CLIP_FEATURE).setIds(event, Long.parseLong(ids[1]));
+                }
             }
             token = token.merge(
                     scenario.cluster.awaitResult(scenario.traffic.sendBatch(batch.build()), Scenario.TIMEOUT));

@@ -45,15 +45,22 @@ public final class SwipeClassifier {
     public SwipeKind classifyEvent(EventLabels labels, int event) {
         ActionKind action = labels.getActionKind(event);
         boolean hasFirstLabel = labels.hasLabel(event, 0);
-        if ((action == ActionKind.NONE && !hasFirstLabel) || labels.isLate(event)) {
+        int positiveMask = labels.computePositiveMask(event, thresholds);
+        if (labels.isLate(event)) {
+            return classifyLabels(positiveMask) == SwipeKind.APPROVAL ? SwipeKind.LATE_APPROVAL : SwipeKind.NO_SWIPE;
+        }
+        if (action == ActionKind.NONE && !hasFirstLabel) {
             return SwipeKind.NO_SWIPE;
         }
-        int positiveMask = labels.computePositiveMask(event, thresholds);
         if (labels.getSkipFlag(event, hasFirstLabel && positiveMask == 0)) {
             return SwipeKind.SKIP;
         }
+        return action == ActionKind.NEUTRAL ? SwipeKind.OTHER_SWIPE : classifyLabels(positiveMask);
+    }
+
+    private SwipeKind classifyLabels(int positiveMask) {
         int approvals = positiveMask & approvalMask;
-        if (action == ActionKind.NEUTRAL || approvals == 0) {
+        if (approvals == 0) {
             return SwipeKind.OTHER_SWIPE;
         }
         return (approvals & ~engagementMask) == 0 || (approvals & feedbackMask) != 0

@@ -10,6 +10,7 @@ import dev.tuvalu.model.row.RowIndexes;
 import dev.tuvalu.table.skip.SwipeEntry;
 import dev.tuvalu.table.skip.SwipeList;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Lists the swipes of a worker's batch by the shards of their users. */
 public final class SwipeCollector {
@@ -18,11 +19,17 @@ public final class SwipeCollector {
     private final SwipeList[] swipesByShard;
     private final long[] tags;
 
+    /** The candidate's features. A model without objectives has no late events, and saves the memory of fingerprints. */
+    private final int[] fingerprintFeatures;
+
     public SwipeCollector(Schema schema, ModelSettings settings) {
         features = new SkipFeatures(schema, settings);
         classifier = new SwipeClassifier(schema, settings.skipThresholds());
         swipesByShard = new SwipeList[schema.shardCount()];
         Arrays.setAll(swipesByShard, _ -> new SwipeList());
+        fingerprintFeatures = IntStream.range(0, schema.objectives().isEmpty() ? 0 : schema.getFeatureCount())
+                .filter(feature -> schema.getFeature(feature).side() == Schema.Side.CANDIDATE)
+                .toArray();
         tags = new long[schema.getMaxIdsPerEvent()];
     }
 
@@ -36,14 +43,31 @@ public final class SwipeCollector {
             SwipeKind kind = classifier.classifyEvent(labels, event);
             if (user >= 0 && kind != SwipeKind.NO_SWIPE) {
                 int tagCount = kind == SwipeKind.OTHER_SWIPE ? 0 : computeTags(keys, rowIndexes, user, event);
+                // No label overrides the flag, so neither does a late one.
+                int fingerprint = fingerprintFeatures.length == 0
+                                || (kind == SwipeKind.SKIP && labels.getSkipFlag(event, /* defaultValue= */ false))
+                        ? SwipeList.NO_FINGERPRINT
+                        : computeFingerprint(keys, rowIndexes, event);
                 swipesByShard[keys.getShard(user, swipesByShard.length)].addSwipe(
-                        keys.getHash(user), labels.getAppendTime(event), kind, tags, tagCount);
+                        keys.getHash(user), labels.getAppendTime(event), kind, tags, tagCount, fingerprint);
             }
         }
     }
 
     public SwipeList getSwipes(int shard) {
         return swipesByShard[shard];
+    }
+
+    /** The order of a list has no effect. */
+    private int computeFingerprint(KeyBatch keys, RowIndexes rowIndexes, int event) {
+        long hash = 0;
+        for (int feature : fingerprintFeatures) {
+            int end = rowIndexes.getStart(feature, event + 1);
+            for (int offset = rowIndexes.getStart(feature, event); offset < end; offset++) {
+                hash += keys.getHash(rowIndexes.getIndexes()[offset]);
+            }
+        }
+        return SwipeList.computeFingerprint(hash);
     }
 
     /** Writes the lowest distinct tags of an event's categories, so that a list's order has no effect, and returns their number. */

@@ -10,11 +10,10 @@ import dev.tuvalu.table.codec.Varints;
 
 /**
  * The packed, little-endian encodings of the two fields of {@code SkipChanges} that every busy step has. A pair of a {@link SwipeList} is
- * its int64 key and the lower 48 bits of its entry. A record of demotions is its int64 key, a varint count, and that many 40-bit tags. Reusable.
+ * its int64 key and the lower 48 bits of its entry, or all 64 with fingerprints. A record of demotions is its int64 key, a varint count, and that many 40-bit tags. Reusable.
  */
 final class SkipCodec {
     private static final int ENTRY_BYTES = 6;
-    private static final int PAIR_BYTES = Long.BYTES + ENTRY_BYTES;
     private static final int TAG_BYTES = SwipeEntry.TAG_BITS / Byte.SIZE;
     /** Values are read and written as whole words, which may extend past the end. */
     private static final int PADDING_BYTES = 2 * Long.BYTES;
@@ -22,11 +21,12 @@ final class SkipCodec {
     private final long[] tags = new long[SkipHistory.MAX_DEMOTIONS];
     private byte[] input = new byte[0];
 
-    static ByteString encodeSwipes(WordList pairs) {
+    static ByteString encodeSwipes(WordList pairs, boolean hasFingerprints) {
+        int pairBytes = Long.BYTES + getEntryBytes(hasFingerprints);
         long[] words = pairs.getWords();
-        int sizeBytes = pairs.getSize() / 2 * PAIR_BYTES;
+        int sizeBytes = pairs.getSize() / 2 * pairBytes;
         var output = new byte[sizeBytes + PADDING_BYTES];
-        for (int index = 0, offset = 0; offset < sizeBytes; index += 2, offset += PAIR_BYTES) {
+        for (int index = 0, offset = 0; offset < sizeBytes; index += 2, offset += pairBytes) {
             Bytes.putLong(output, offset, words[index]);
             Bytes.putLong(output, offset + Long.BYTES, words[index + 1]);
         }
@@ -34,13 +34,15 @@ final class SkipCodec {
     }
 
     /** Replaces the contents of {@code pairs}. */
-    void decodeSwipes(ByteString encoded, WordList pairs) {
+    void decodeSwipes(ByteString encoded, boolean hasFingerprints, WordList pairs) {
+        int entryBytes = getEntryBytes(hasFingerprints);
+        int pairBytes = Long.BYTES + entryBytes;
         int sizeBytes = loadInput(encoded);
         checkArgument(
-                sizeBytes % PAIR_BYTES == 0, "swipes have %s bytes; expected a multiple of %s", sizeBytes, PAIR_BYTES);
+                sizeBytes % pairBytes == 0, "swipes have %s bytes; expected a multiple of %s", sizeBytes, pairBytes);
         pairs.clear();
-        for (int offset = 0; offset < sizeBytes; offset += PAIR_BYTES) {
-            pairs.addPair(Bytes.getLong(input, offset), readUnsigned(offset + Long.BYTES, ENTRY_BYTES));
+        for (int offset = 0; offset < sizeBytes; offset += pairBytes) {
+            pairs.addPair(Bytes.getLong(input, offset), readUnsigned(offset + Long.BYTES, entryBytes));
         }
     }
 
@@ -80,6 +82,10 @@ final class SkipCodec {
         }
     }
 
+    private static int getEntryBytes(boolean hasFingerprints) {
+        return hasFingerprints ? Long.BYTES : ENTRY_BYTES;
+    }
+
     private int loadInput(ByteString encoded) {
         if (input.length < encoded.size() + PADDING_BYTES) {
             input = new byte[2 * encoded.size() + PADDING_BYTES];
@@ -89,6 +95,6 @@ final class SkipCodec {
     }
 
     private long readUnsigned(int offset, int byteCount) {
-        return Bytes.getLong(input, offset) & ((1L << (byteCount * Byte.SIZE)) - 1);
+        return Bytes.getLong(input, offset) & (-1L >>> (Long.SIZE - byteCount * Byte.SIZE));
     }
 }

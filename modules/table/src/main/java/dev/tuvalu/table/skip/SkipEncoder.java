@@ -57,7 +57,8 @@ public final class SkipEncoder {
         removedUsers.forEach(userHash -> removeUser(store, userHash));
         SkipChanges.Builder changes = finishStep();
         if (swipes.getPairCount() > 0) {
-            changes.setSwipes(SkipCodec.encodeSwipes(swipes.getPairs()))
+            changes.setHasFingerprints(swipes.hasFingerprints())
+                    .setSwipes(SkipCodec.encodeSwipes(swipes.getPairs(), changes.getHasFingerprints()))
                     .setWindow(rule.window())
                     .setDuration(rule.duration())
                     .setOwnerTime(ownerTime);
@@ -130,9 +131,14 @@ public final class SkipEncoder {
             demotions.addRecord(userHash, tags, count);
         }
         if (isReplaced) {
-            histories.addRecord(userHash, history.finishRecord(clockMillis, count > 0), history.getLength());
+            histories.addRecord(
+                    userHash,
+                    history.finishRecord(clockMillis, count > 0),
+                    history.isEmpty() ? 0 : history.getLength());
         }
-        store.getPreparedHistories().addHistory(userHash, slot, history, count > 0);
+        if (!history.isEmpty()) {
+            store.getPreparedHistories().addHistory(userHash, slot, history, count > 0);
+        }
     }
 
     private void removeUser(SkipStore store, long userHash) {

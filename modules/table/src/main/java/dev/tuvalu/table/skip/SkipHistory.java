@@ -2,6 +2,7 @@ package dev.tuvalu.table.skip;
 
 import static dev.tuvalu.table.skip.SwipeEntry.MAX_GAP;
 import static dev.tuvalu.table.skip.SwipeEntry.NO_TAG;
+import static dev.tuvalu.table.skip.SwipeList.NO_FINGERPRINT;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.google.protobuf.ByteString;
@@ -20,7 +21,8 @@ import jdk.incubator.vector.LongVector;
  * reads. They are ordered by their times, so the order in which the partitions deliver them has no effect, unless a skip arrives when the
  * history no longer has the approval that cancels it. The first word is a header, and the others are
  * {@link SwipeEntry} words, latest first. With exact times, each further word has the 31 low bits of two entries' times, in its halves, and its
- * highest bit is set. Under the default rule a record then fills three cache lines. The header, from its lowest bit:
+ * highest bit is set. Under the default rule a record then fills three cache lines. Once a swipe has had a fingerprint, the last words have those of
+ * three entries each, in 21 bits from the lowest and below a set bit, with their halves exchanged. The header, from its lowest bit:
  *
  * <pre>
  * 32 bits  the low bits of the latest swipe's time, in units of 262 microseconds; odd with exact times, and 0 if it is unknown.
@@ -43,12 +45,14 @@ final class SkipHistory {
 
     private static final int DURATION_SHIFT = 26;
     private static final int LOW_TIME_BITS = 31;
+    private static final int FINGERPRINT_BITS = 21;
+    private static final int FINGERPRINTS_PER_WORD = 3;
     private static final int HEADER_TIME_SHIFT = 6;
     private static final int MAX_ENTRY_COUNT =
             (SkipRule.MAX_DURATION + SkipRule.MAX_WINDOW) * SwipeEntry.MAX_CATEGORIES;
     private static final int MAX_ENTRY_END = FIRST_ENTRY + MAX_ENTRY_COUNT;
 
-    static final int MAX_LENGTH = MAX_ENTRY_END + MAX_ENTRY_COUNT / 2;
+    static final int MAX_LENGTH = MAX_ENTRY_END + MAX_ENTRY_COUNT / 2 + MAX_ENTRY_COUNT / FINGERPRINTS_PER_WORD;
 
     /** The length of a full history under the default rule, with one category per swipe. */
     static final int DEFAULT_LENGTH = FIRST_ENTRY + 4 + 11 + 8;
@@ -60,13 +64,14 @@ final class SkipHistory {
 
     private final long[] words = new long[MAX_LENGTH + SwipeEntry.MAX_CATEGORIES + 1];
 
-    /** With exact times, the low bits of each entry's time, at the entry's index. */
-    private final int[] lowTimes = new int[words.length];
+    /** With exact times, each entry's fingerprint above the low bits of its time, at the entry's index. */
+    private final long[] details = new long[words.length];
 
     /** The end of the entries. */
     private int length;
 
     private boolean hasExactTimes;
+    private boolean hasFingerprints;
 
     /** Returns a bound, at most a second later, of the shard clock at the last change of a history with {@code firstWord}. */
     static long decodeClockMillis(long firstWord) {
@@ -83,6 +88,12 @@ final class SkipHistory {
         words[HEADER] = 0;
         length = FIRST_ENTRY;
         hasExactTimes = false;
+        hasFingerprints = false;
+    }
+
+    /** Returns true if the user has had no swipe. A late approval alone needs no record. */
+    boolean isEmpty() {
+        return length == FIRST_ENTRY;
     }
 
     /** Loads the history at {@code slot} of {@code block}, or an empty one for {@link RecordBlock#NO_SLOT}. */
@@ -92,11 +103,20 @@ final class SkipHistory {
             clear();
         }
         hasExactTimes = (words[HEADER] & (HAS_TIME | 1)) == 1;
+        // Bit 31 is set in a word of fingerprints, and in none of times.
+        hasFingerprints = hasExactTimes && (int) words[length - 1] < 0;
         if (hasExactTimes) {
-            length = FIRST_ENTRY + (length - FIRST_ENTRY) * 2 / 3;
-            for (int index = FIRST_ENTRY, source = length; index < length; index += 2, source++) {
-                lowTimes[index] = (int) words[source];
-                lowTimes[index + 1] = (int) (words[source] >>> Integer.SIZE) & Integer.MAX_VALUE;
+            length = FIRST_ENTRY + (hasFingerprints ? (length - FIRST_ENTRY) * 6 / 11 : (length - FIRST_ENTRY) * 2 / 3);
+            int source = length;
+            for (int index = FIRST_ENTRY; index < length; index += 2, source++) {
+                details[index] = words[source] & Integer.MAX_VALUE;
+                details[index + 1] = words[source] >>> Integer.SIZE & Integer.MAX_VALUE;
+            }
+            for (int index = FIRST_ENTRY; hasFingerprints && index < length; index += FINGERPRINTS_PER_WORD, source++) {
+                long packed = Long.rotateLeft(words[source], Integer.SIZE);
+                for (int lane = 0; lane < FINGERPRINTS_PER_WORD; lane++, packed >>>= FINGERPRINT_BITS) {
+                    details[index + lane] |= (packed & ((1 << FINGERPRINT_BITS) - 1)) << Integer.SIZE;
+                }
             }
         }
     }
@@ -137,16 +157,28 @@ final class SkipHistory {
                 : words[HEADER] & (HAS_DEMOTIONS - 1);
         words[HEADER] = setClock((hasDemotions ? HAS_DEMOTIONS : 0) | lowBits, clockMillis);
         if (hasExactTimes) {
-            lowTimes[length] = 0;
-            for (int index = FIRST_ENTRY, target = length; index < length; index += 2, target++) {
-                words[target] = Long.MIN_VALUE | (long) lowTimes[index + 1] << Integer.SIZE | lowTimes[index];
+            details[length] = 0;
+            details[length + 1] = 0;
+            int target = length;
+            for (int index = FIRST_ENTRY; index < length; index += 2, target++) {
+                words[target] = Long.MIN_VALUE | details[index + 1] << Integer.SIZE | (int) details[index];
+            }
+            for (int index = FIRST_ENTRY; hasFingerprints && index < length; index += FINGERPRINTS_PER_WORD, target++) {
+                long packed = Long.MIN_VALUE;
+                for (int lane = 0; lane < FINGERPRINTS_PER_WORD; lane++) {
+                    packed |= getFingerprint(index + lane) << (lane * FINGERPRINT_BITS);
+                }
+                words[target] = Long.rotateLeft(packed, Integer.SIZE);
             }
         }
         return words;
     }
 
     int getLength() {
-        return hasExactTimes ? length + Math.ceilDiv(length - FIRST_ENTRY, 2) : length;
+        int entryCount = length - FIRST_ENTRY;
+        return length
+                + (hasExactTimes ? Math.ceilDiv(entryCount, 2) : 0)
+                + (hasFingerprints ? Math.ceilDiv(entryCount, FINGERPRINTS_PER_WORD) : 0);
     }
 
     /** Returns whether the user had demotions when the loaded record was written. */
@@ -160,6 +192,14 @@ final class SkipHistory {
             return addSwipeByGaps(swipes, pair, time, ownerTime, rule);
         }
         long entry = swipes.getEntry(pair);
+        int fingerprint = swipes.getFingerprint(pair);
+        if (SwipeEntry.isCancellation(entry)) {
+            for (int index = swipes.countEntries(pair) - 1; hasFingerprints && index >= 0; index--) {
+                addLateApproval(SwipeEntry.getTag(swipes.getEntry(pair + index)), fingerprint, time);
+            }
+            return false;
+        }
+        hasFingerprints |= fingerprint != NO_FINGERPRINT;
         if (!hasExactTimes) {
             convertGaps(ownerTime);
         }
@@ -176,14 +216,14 @@ final class SkipHistory {
             cancelSkips(start, SwipeEntry.getTag(swipes.getEntry(pair + index)));
         }
         if (start == FIRST_ENTRY && count == 1) {
-            int skipCount = tryPrependEntry(entry, exactTime, rule);
+            int skipCount = tryPrependEntry(entry, exactTime, fingerprint, rule);
             if (skipCount != NOT_PREPENDED) {
                 return skipCount >= SkipRule.REQUIRED_SKIP_COUNT;
             }
         }
         reserveEntries(start, count);
         for (int index = 0; index != count; index++) {
-            setEntry(start + index, swipes.getEntry(pair + index), exactTime);
+            setEntry(start + index, swipes.getEntry(pair + index), exactTime, fingerprint);
         }
         for (int later = FIRST_ENTRY; later < start; later++) {
             if (SwipeEntry.cancelsSkips(words[later])) {
@@ -194,6 +234,25 @@ final class SkipHistory {
         return true;
     }
 
+    /** Cancels the skips of {@code tag} up to the approval's own swipe, unless the history lacks it or several swipes can be that one. */
+    private void addLateApproval(long tag, int fingerprint, long time) {
+        int matchCount = 0;
+        int match = 0;
+        for (int index = FIRST_ENTRY; index < length; index++) {
+            long entryTag = SwipeEntry.getTag(words[index]);
+            if (getFingerprint(index) == fingerprint
+                    && (entryTag == tag || entryTag == NO_TAG)
+                    && !SwipeEntry.isCancellation(words[index])
+                    && getTime(index) <= time) {
+                matchCount++;
+                match = index;
+            }
+        }
+        if (matchCount == 1) {
+            cancelSkips(match, tag);
+        }
+    }
+
     private void cancelSkips(int start, long tag) {
         for (int index = start; index < length; index++) {
             words[index] = SwipeEntry.cancelSkipOf(words[index], tag);
@@ -202,7 +261,7 @@ final class SkipHistory {
 
     private void reserveEntries(int start, int count) {
         System.arraycopy(words, start, words, start + count, length - start);
-        System.arraycopy(lowTimes, start, lowTimes, start + count, length - start);
+        System.arraycopy(details, start, details, start + count, length - start);
         length += count;
     }
 
@@ -213,7 +272,7 @@ final class SkipHistory {
         long time = isKnown ? SwipeTime.convertEstimatedTime(ownerTime + lead) : 0;
         for (int index = FIRST_ENTRY; index < length; index++) {
             time = Math.max(0, time - SwipeEntry.getGap(words[index]));
-            setEntry(index, words[index], time);
+            setEntry(index, words[index], time, NO_FINGERPRINT);
         }
         words[HEADER] = (words[HEADER] & HAS_DEMOTIONS) | (long) getDuration() << DURATION_SHIFT;
         hasExactTimes = true;
@@ -239,19 +298,23 @@ final class SkipHistory {
             long time = hasExactTimes ? getTime(start) : 0;
             reserveEntries(start, count);
             for (int index = start; index < start + count; index++) {
-                setEntry(index, SwipeEntry.createEntry(SwipeKind.OTHER_SWIPE, NO_TAG, false), time);
+                setEntry(index, SwipeEntry.createEntry(SwipeKind.OTHER_SWIPE, NO_TAG, false), time, NO_FINGERPRINT);
             }
         }
         words[HEADER] = (words[HEADER] & HAS_DEMOTIONS) | (long) rule.duration() << DURATION_SHIFT;
     }
 
     private long getTime(int index) {
-        return SwipeEntry.getGap(words[index]) << LOW_TIME_BITS | lowTimes[index];
+        return SwipeEntry.getGap(words[index]) << LOW_TIME_BITS | (int) details[index];
     }
 
-    private void setEntry(int index, long entry, long time) {
+    private long getFingerprint(int index) {
+        return details[index] >>> Integer.SIZE;
+    }
+
+    private void setEntry(int index, long entry, long time, int fingerprint) {
         words[index] = SwipeEntry.setGap(entry, time >>> LOW_TIME_BITS);
-        lowTimes[index] = (int) time & Integer.MAX_VALUE;
+        details[index] = (long) fingerprint << Integer.SIZE | (time & Integer.MAX_VALUE);
     }
 
     /** Adds a swipe of cluster version 1, in which a standby of the previous release must compute the same record. */
@@ -272,7 +335,8 @@ final class SkipHistory {
         } else {
             nextGap = lead > 0 ? MAX_GAP : -lead;
             words[HEADER] = (words[HEADER] & HAS_DEMOTIONS) | HAS_TIME | Integer.toUnsignedLong((int) time);
-            int skipCount = count == 1 ? tryPrependEntry(swipes.getEntry(pair), nextGap, rule) : NOT_PREPENDED;
+            int skipCount =
+                    count == 1 ? tryPrependEntry(swipes.getEntry(pair), nextGap, NO_FINGERPRINT, rule) : NOT_PREPENDED;
             if (skipCount != NOT_PREPENDED) {
                 return skipCount >= SkipRule.REQUIRED_SKIP_COUNT;
             }
@@ -371,7 +435,7 @@ final class SkipHistory {
      * @param timeOrGap the swipe's exact time, or else the gap of the entry after it
      * @return for a skip, an upper bound of its category's skips; 0 for another swipe; {@link #NOT_PREPENDED} for another history
      */
-    private int tryPrependEntry(long entry, long timeOrGap, SkipRule rule) {
+    private int tryPrependEntry(long entry, long timeOrGap, int fingerprint, SkipRule rule) {
         int lastRecent = rule.duration();
         int maxLength = rule.duration() + rule.window();
         long tag = SwipeEntry.getTag(entry);
@@ -390,7 +454,7 @@ final class SkipHistory {
         int removedCount = SwipeEntry.countNonSkip(words[lastRecent] & ((lastRecent - length) >> 31));
         int shiftEnd = maxLength - removedCount * (rule.window() - 1);
         if (hasExactTimes) {
-            System.arraycopy(lowTimes, FIRST_ENTRY, lowTimes, FIRST_ENTRY + 1, shiftEnd - FIRST_ENTRY - 1);
+            System.arraycopy(details, FIRST_ENTRY, details, FIRST_ENTRY + 1, shiftEnd - FIRST_ENTRY - 1);
         } else {
             words[FIRST_ENTRY] = SwipeEntry.setGap(words[FIRST_ENTRY], timeOrGap);
             long next = words[lastRecent + 1];
@@ -405,7 +469,7 @@ final class SkipHistory {
                     .bitwiseBlend(WordVectors.loadVector(words, index - 1), WordVectors.maskIndexes(index, shiftEnd))
                     .intoArray(words, index);
         }
-        setEntry(FIRST_ENTRY, entry, hasExactTimes ? timeOrGap : 0);
+        setEntry(FIRST_ENTRY, entry, hasExactTimes ? timeOrGap : 0, fingerprint);
         length = Math.min(length + 1 - removedCount, maxLength);
         return skipCount * (1 - SwipeEntry.countNonSkip(entry));
     }
@@ -425,7 +489,7 @@ final class SkipHistory {
             }
             gap += SwipeEntry.getGap(entry);
             if (isRetained) {
-                lowTimes[retainedLength] = lowTimes[index];
+                details[retainedLength] = details[index];
                 words[retainedLength++] = hasExactTimes ? entry : SwipeEntry.setGap(entry, gap);
                 gap = 0;
             }

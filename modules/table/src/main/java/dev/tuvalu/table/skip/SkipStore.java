@@ -166,7 +166,7 @@ public final class SkipStore {
 
     private void applySwipes(SkipChanges changes, long clockMillis, LongPredicate isSelected) {
         var rule = new SkipRule(changes.getWindow(), changes.getDuration());
-        codec.decodeSwipes(changes.getSwipes(), swipes.getPairs());
+        codec.decodeSwipes(changes.getSwipes(), changes.getHasFingerprints(), swipes.getPairs());
         long time = 0;
         for (int pair = 0; pair < swipes.getPairCount(); pair++) {
             prefetchHistories(swipes, pair);
@@ -176,6 +176,9 @@ public final class SkipStore {
             } else if (swipes.startsSwipe(pair) && isSelected.test(key)) {
                 int slot = loadHistory(swipes, pair, history);
                 history.addSwipe(swipes, pair, time, changes.getOwnerTime(), rule);
+                if (history.isEmpty()) {
+                    continue;
+                }
                 long[] words = history.finishRecord(clockMillis, swipes.hasDemotions(pair));
                 if (!histories.getBlock(key).tryWriteRecord(slot, words, 0, history.getLength())) {
                     selectHistories(key).writeRecord(key, words, 0, history.getLength());

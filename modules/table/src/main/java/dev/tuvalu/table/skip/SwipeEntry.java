@@ -12,7 +12,8 @@ import jdk.incubator.vector.VectorOperators;
  * <pre>
  * 40 bits  the category's tag; 0 for a swipe without a category
  *  2 bits  1 for a skip, 2 for an approval, 3 for another swipe. From cluster version 2, 3 with a tag is a weak
- *          approval, and 0 is a <i>cancellation</i>: a skip in a history that a later approval has cancelled
+ *          approval, and 0 is a <i>cancellation</i>: a skip in a history that a later approval has cancelled, or a late
+ *          approval in a {@link SwipeList}
  *  1 bit   set in each further category of a swipe
  * 21 bits  the <i>gap</i>. In a history with exact times, it has the high bits of the entry's time. In one of cluster version 1, it is
  *          the time until the next later entry, which saturates at 9 minutes.
@@ -48,6 +49,7 @@ public final class SwipeEntry {
 
     static long createEntry(SwipeKind kind, long tag, boolean isContinuation) {
         long kindBits = switch (kind) {
+            case LATE_APPROVAL -> CANCELLATION;
             case SKIP -> SKIP;
             case APPROVAL -> APPROVAL;
             case WEAK_APPROVAL, OTHER_SWIPE, NO_SWIPE -> OTHER_SWIPE;

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +38,11 @@ class SkipStoreTest {
     private static final long OWNER_TIME = 1L << 40;
     private static final long EXACT_TIME = SwipeTime.encodeExactTime(0);
 
-    private record Swipe(long user, long time, SwipeKind kind, List<Long> tags) {}
+    private record Swipe(long user, long time, SwipeKind kind, List<Long> tags, int fingerprint) {
+        Swipe(long user, long time, SwipeKind kind, List<Long> tags) {
+            this(user, time, kind, tags, SwipeList.NO_FINGERPRINT);
+        }
+    }
 
     private final TableMemory memory = new TableMemory();
     private final TableMemory standbyMemory = new TableMemory();
@@ -189,6 +194,64 @@ class SkipStoreTest {
             changedCount += readDemotions(1).equals(uncancelled) ? 0 : 1;
         }
         assertThat(changedCount).isPositive();
+    }
+
+    /** The reference has an approval directly after each liked skip, which takes no part in the duration. */
+    @ParameterizedTest
+    @CsvSource({"12, 4, 1", "12, 4, 3", "3, 1, 1", "64, 32, 8"})
+    void lateApprovalsEqualThoseOfANaiveReference(int window, int duration, int maxTagCount) {
+        rule = new SkipRule(window, duration);
+        var random = new Random(window + maxTagCount);
+        var swipes = new ArrayList<Swipe>();
+        var approvals = new ArrayList<Swipe>();
+        int changedCount = 0;
+
+        for (long time = EXACT_TIME; swipes.size() < 400; time += 2) {
+            List<Long> tags = random.longs(random.nextInt(1, maxTagCount + 1), 1, 2 + maxTagCount)
+                    .distinct()
+                    .boxed()
+                    .toList();
+            var step = new ArrayList<Swipe>();
+            step.add(new Swipe(1, time, SwipeKind.SKIP, tags, SwipeList.computeFingerprint(-time)));
+            swipes.addAll(step);
+            if (random.nextInt(6) == 0) {
+                Swipe liked = swipes.get(Math.max(0, swipes.size() - 1 - random.nextInt(2 * window)));
+                step.add(new Swipe(1, time + 1, SwipeKind.LATE_APPROVAL, liked.tags(), liked.fingerprint()));
+                approvals.add(new Swipe(1, liked.time() + 1, SwipeKind.APPROVAL, liked.tags()));
+            }
+            commitSwipes(step);
+
+            List<Swipe> skips = applyCancellations(
+                            Stream.concat(swipes.stream(), approvals.stream()).toList())
+                    .stream()
+                    .filter(swipe -> swipe.kind() == SwipeKind.SKIP)
+                    .toList();
+            assertThat(readDemotions(1)).containsExactlyInAnyOrderElementsOf(computeExpectedDemotions(skips, 1));
+            assertThat(standby.digestHistories(1)).isEqualTo(owner.digestHistories(1));
+            changedCount += readDemotions(1).equals(computeExpectedDemotions(swipes, 1)) ? 0 : 1;
+        }
+        assertThat(changedCount).isPositive();
+    }
+
+    @Test
+    void aLateApprovalAloneLeavesNoRecordAndHasNoEffectInClusterVersion1() {
+        commitSwipes(List.of(
+                new Swipe(1, EXACT_TIME, SwipeKind.SKIP, List.of(7L), 5),
+                createSkip(2, 0),
+                createSkip(2, 0),
+                new Swipe(2, 0, SwipeKind.SKIP, List.of(7L), 5)));
+        newUsers = new NewUsers(new long[] {0, 1}, 0);
+
+        commitSwipes(LongStream.range(0, 3)
+                .mapToObj(user -> new Swipe(user, user == 2 ? 1 : EXACT_TIME, SwipeKind.LATE_APPROVAL, List.of(7L), 5))
+                .toList());
+
+        assertThat(readDemotions(2)).containsExactly(7L);
+        for (SkipStore store : List.of(owner, standby)) {
+            assertThat(store.selectHistories(0).getSize()
+                            + store.selectHistories(1).getSize())
+                    .isZero();
+        }
     }
 
     @Test
@@ -477,7 +540,8 @@ class SkipStoreTest {
                     swipe.time(),
                     swipe.kind(),
                     Longs.toArray(swipe.tags()),
-                    swipe.kind() == SwipeKind.OTHER_SWIPE ? 0 : swipe.tags().size());
+                    swipe.kind() == SwipeKind.OTHER_SWIPE ? 0 : swipe.tags().size(),
+                    swipe.fingerprint());
         }
         commitChanges(new SkipEncoder(rule).encodeSwipes(owner, list, newUsers, OWNER_TIME, retention));
     }
