@@ -55,7 +55,46 @@ A model tester raised a clip's like rate from 2% to 20% after 40,000 impressions
 | A clip falls from 20% | 0.02 | 0.023 | 0.023 | 0.023 |
 
 The constants are the first that were tried. The delay grows with the clip's age: until its impressions have grown by an eighth to a sixth, a rise and a backlog produce the same events.
-The viral clips' errors remain. One whose likes arrive during a further tenth of its impressions has 2.15 times its rate, with or without the intervals.
+
+## Viral rows
+
+A trace showed that the rule's estimate of the clip's rate was right, but was seldom used: a user group with fewer events decided first, or the rule for outages did.
+A row is now *viral* if most of its swipes preceded its statistics, and its labels exceed what was predicted for those. It then
+
+1. decides before the other rows, from a ratio of 1, with its first predictions plus its labels per swipe as its rate;
+2. multiplies its level by the factor, up to 3, by which the other clips' predictions are below their rate, because it will rise with them;
+3. divides its level by half of the logit that its late events' users and contexts have above a typical swipe's.
+
+These are single runs, as the mean prediction over the rate, before and after. The first two data sets were used for tuning, and the last two only afterwards. The clip has 30,000 impressions and 5% likes, at 2,000 events a step.
+
+| Case | KuaiRand | Synthetic | KuaiRand reversed, another seed | Synthetic, another seed |
+|---|---|---|---|---|
+| Likes by any user | 1.89, 1.56 | 1.98, 1.30 | **2.18**, 1.52 | **2.49**, 1.21 |
+| 20 events a step | **2.15**, 1.75 | **6.50**, 0.94 | **2.09**, 1.14 | **6.41**, 1.26 |
+| Four workers | 1.29, 1.31 | 0.93, 1.03 | 1.14, 1.09 | 1.90, 1.12 |
+| A new worker before the likes | 1.29, 0.77 | 1.56, **2.33** | 1.73, 1.77 | 1.28, 1.72 |
+| 30% likes | **2.02**, 1.22 | 1.00, 1.05 | **2.44**, 0.96 | 1.06, 1.03 |
+| 0.5% likes, 200 events a step | **3.84**, **2.08** | **4.91**, 1.23 | **2.87**, 1.10 | **4.29**, 1.15 |
+| Further impressions, 500 events a step | 1.21, 1.26 | 1.30, 1.11 | 1.16, 1.17 | 1.34, 1.21 |
+| Likes by the users who like other clips | **0.43**, 0.90 | **2.07**, 1.34 | 0.58, 0.84 | **2.07**, 1.38 |
+| The same, 20 events a step | 1.21, 1.41 | **5.09**, 1.15 | **0.34**, 0.75 | **5.15**, 1.33 |
+| The same, 0.5% likes | **2.17**, 1.91 | **5.28**, 1.12 | 1.56, 0.57 | **4.72**, 1.33 |
+
+Of the 40 cases, 2 miss a factor of two, against 21. A clip whose likes arrive during a further tenth of its impressions has 1.1 to 1.25 times its rate in six seeds, against 2.1 to 3.1.
+A clip with 0.2% likes in ten large steps still has 1.2 to 5.1: timely labels give 1.7 to 2.4 there, and no labels at all 0.5 to 1.3.
+
+| Attempt | Result |
+|---|---|
+| Ordering all rows by their share of unpredicted labels | Bursts restored less: `long_view` had 0.73 of its rate instead of 0.87. |
+| Scaling each row's rate by the outage, and keeping viral labels out of the other rows' levels | With that order, 0.28. |
+| Letting any row be viral, however long its statistics or deep the outage | Bursts ended at 0.38 or 2.7. |
+| Without part 3 | A clip that like-prone users like had 0.20. With the whole logit it had 2.9 at 20 events a step. |
+| Part 3 against the mean odds of all users instead of their mean logit | 0.07 at 20 events a step. |
+
+## A failover
+
+From cluster version 2, the dense network sums the swipes and the positive labels of each objective. A new worker takes their rate for the swipes before its first. A burst after a failover then
+restores what one without it does: 0.87 and 0.73 on KuaiRand instead of 0.25 and 0.30, and 0.90 and 0.75 on the reversed file. A restore starts the sums anew.
 
 ## What failed
 
@@ -72,4 +111,4 @@ The viral clips' errors remain. One whose likes arrive during a further tenth of
 
 ## Left to try
 
-The dense network could store each objective's long-run rate, which would survive a failover and be the same for all workers. That changes its format. The scales still cannot learn from late labels.
+The other bursts are as before: with swipes among the labels, synthetic likes reach 2.0, and KuaiRand's 1.7. Predictions still fall while labels are held back. The scales still cannot learn from late labels.

@@ -55,6 +55,9 @@ public final class BackwardPass {
         boolean isWeighted = labels.hasWeights();
         for (int objective = 0; objective < losses.length; objective++) {
             losses[objective].setPastLabels(network, objective, limiter.getObjective(objective));
+            limiter.getObjective(objective)
+                    .getRequestBiases()
+                    .setScales(listRequestScales(network, objective), shape.dimension() + objective);
             isWeighted |= losses[objective].setMeanWeights(
                     labelWeights.getMeanWeight(objective, 0), labelWeights.getMeanWeight(objective, 1));
         }
@@ -95,6 +98,14 @@ public final class BackwardPass {
                     network, transposedInputs, objective, losses[objective].selectForScales(count), count);
         }
         layerGradients.addGradients(transposedInputs, losses, count);
+    }
+
+    private float[] listRequestScales(DenseNetwork network, int objective) {
+        var scales = new float[shape.featureCount()];
+        for (int position = 0; position < block.getOrder().getRequestFeatureCount(); position++) {
+            scales[block.getOrder().getFeature(position)] = network.getBiasScale(objective, position);
+        }
+        return scales;
     }
 
     private void computeJacobians(DenseNetwork network, int objective, int count) {

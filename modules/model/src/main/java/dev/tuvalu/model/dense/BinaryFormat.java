@@ -12,9 +12,13 @@ final class BinaryFormat {
     private BinaryFormat() {}
 
     static ByteBuffer startMessage(int bodyBytes) {
+        return startMessage(FORMAT_VERSION, bodyBytes);
+    }
+
+    static ByteBuffer startMessage(int version, int bodyBytes) {
         return ByteBuffer.allocate(Integer.BYTES + bodyBytes)
                 .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(FORMAT_VERSION);
+                .putInt(version);
     }
 
     /** Appends {@code values} as the last field and returns the message. */
@@ -25,11 +29,15 @@ final class BinaryFormat {
 
     /** Returns a message's version, or throws IllegalArgumentException when this release cannot read it. */
     static int readVersion(String name, ByteString encoded) {
+        return readVersion(name, encoded, FORMAT_VERSION);
+    }
+
+    static int readVersion(String name, ByteString encoded, int maxVersion) {
         ByteBuffer message = encoded.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
         int version = message.remaining() >= Integer.BYTES ? message.getInt() : FORMAT_VERSION;
-        if (version < 1 || version > FORMAT_VERSION) {
+        if (version < 1 || version > maxVersion) {
             throw new IllegalArgumentException(
-                    "%s has format version %d; expected 1 to %d".formatted(name, version, FORMAT_VERSION));
+                    "%s has format version %d; expected 1 to %d".formatted(name, version, maxVersion));
         }
         return version;
     }

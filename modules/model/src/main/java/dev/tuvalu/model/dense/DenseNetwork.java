@@ -10,15 +10,16 @@ import dev.tuvalu.model.row.EmbeddingSeeds;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable, finite parameters that all events share: one ReLU layer over all embeddings, and each objective's output
  * weights, global bias and scales. It also takes the {@link LabelWeights} of past events and the {@link EmbeddingSeeds}
  * to the workers; scores do not depend on them.
  *
- * <p>Format, little-endian: int32 version (5), int32 feature count, int32 dimension, int32 hidden unit count, int32
- * objective count, the label weights, a uint8 seed per feature, then the float32 parameters in the order of {@link
- * ModelShape}. Version 4 lacks the sums of fractional and late labels. Version 3 also lacks the seeds, and has the initial ones. Version 2 also lacks the label weights. Version 1 has
+ * <p>Format, little-endian: int32 version (6), int32 feature count, int32 dimension, int32 hidden unit count, int32
+ * objective count, the label weights, the {@link LabelTotals}, a uint8 seed per feature, then the float32 parameters in the order of {@link
+ * ModelShape}. A network without totals has version 5. Version 4 also lacks the sums of fractional and late labels. Version 3 also lacks the seeds, and has the initial ones. Version 2 also lacks the label weights. Version 1 has
  * one objective, and also lacks that count and the scales; with full scales it gives the same scores as before.
  */
 public final class DenseNetwork {
@@ -30,6 +31,7 @@ public final class DenseNetwork {
     private final ModelShape shape;
     private final float[] parameters;
     private final LabelWeights labelWeights;
+    private final @Nullable LabelTotals labelTotals;
     private final ByteString embeddingSeeds;
     private final Matrix hiddenWeights;
     private final Matrix hiddenBiases;
@@ -37,6 +39,16 @@ public final class DenseNetwork {
     private final Matrix[] dimensionScales;
 
     public DenseNetwork(ModelShape shape, float[] parameters, LabelWeights labelWeights, ByteString embeddingSeeds) {
+        this(shape, parameters, labelWeights, /* labelTotals= */ null, embeddingSeeds);
+    }
+
+    DenseNetwork(
+            ModelShape shape,
+            float[] parameters,
+            LabelWeights labelWeights,
+            @Nullable LabelTotals labelTotals,
+            ByteString embeddingSeeds) {
+        this.labelTotals = labelTotals;
         this.embeddingSeeds = embeddingSeeds;
         this.shape = shape;
         this.labelWeights = labelWeights;
@@ -91,9 +103,10 @@ public final class DenseNetwork {
     /** Throws IllegalArgumentException when {@code encoded} is corrupt or has a newer version or another shape. */
     public static DenseNetwork decode(Schema schema, ModelSettings settings, ByteString encoded) {
         var shape = new ModelShape(schema, settings);
-        int version = BinaryFormat.readVersion(NAME, encoded);
+        int version = BinaryFormat.readVersion(NAME, encoded, LabelTotals.FIRST_VERSION);
         boolean hasScales = version > 1;
         int labelWeightBytes = version > 2 ? LabelWeights.getEncodedBytes(shape.objectiveCount(), version) : 0;
+        int totalBytes = version >= LabelTotals.FIRST_VERSION ? LabelTotals.getEncodedBytes(shape.objectiveCount()) : 0;
         int seedBytes = version > 3 ? shape.featureCount() : 0;
         var parameters = new float[shape.getParameterCount()];
         if (!hasScales) {
@@ -102,7 +115,7 @@ public final class DenseNetwork {
         int storedCount = hasScales ? parameters.length : shape.getBiasScaleOffset(0);
         int headerBytes = hasScales ? HEADER_BYTES : HEADER_BYTES - Integer.BYTES;
         ByteBuffer body = BinaryFormat.openMessage(
-                NAME, encoded, headerBytes + labelWeightBytes + seedBytes + storedCount * Float.BYTES);
+                NAME, encoded, headerBytes + labelWeightBytes + totalBytes + seedBytes + storedCount * Float.BYTES);
         var storedShape = new ModelShape(body.getInt(), body.getInt(), body.getInt(), hasScales ? body.getInt() : 1);
         if (!storedShape.equals(shape)) {
             throw new IllegalArgumentException("%s has %s; expected %s".formatted(NAME, storedShape, shape));
@@ -111,6 +124,7 @@ public final class DenseNetwork {
         if (labelWeightBytes > 0) {
             labelWeights.addEncoded(body, version);
         }
+        LabelTotals totals = totalBytes > 0 ? LabelTotals.decode(body, shape.objectiveCount()) : null;
         ByteString seeds = seedBytes > 0
                 ? ByteString.copyFrom(body, seedBytes)
                 : EmbeddingSeeds.createInitial(shape.featureCount());
@@ -121,7 +135,7 @@ public final class DenseNetwork {
                         .formatted(index, parameters[index]));
             }
         }
-        return new DenseNetwork(shape, parameters, labelWeights, seeds);
+        return new DenseNetwork(shape, parameters, labelWeights, totals, seeds);
     }
 
     private static void setInitialScales(ModelShape shape, ScalePriors.Prior[] priors, float[] parameters) {
@@ -133,19 +147,34 @@ public final class DenseNetwork {
     DenseNetwork withGlobalBiases(float[] biases) {
         float[] changed = parameters.clone();
         System.arraycopy(biases, 0, changed, shape.getGlobalBiasOffset(0), biases.length);
-        return new DenseNetwork(shape, changed, labelWeights, embeddingSeeds);
+        return new DenseNetwork(shape, changed, labelWeights, labelTotals, embeddingSeeds);
+    }
+
+    /** Returns an equal network whose successors sum their labels. Its encoding requires {@link LabelTotals#MIN_CLUSTER_VERSION}. */
+    public DenseNetwork withLabelTotals() {
+        return labelTotals != null
+                ? this
+                : new DenseNetwork(
+                        shape, parameters, labelWeights, new LabelTotals(shape.objectiveCount()), embeddingSeeds);
     }
 
     public ByteString encode() {
-        ByteBuffer message = BinaryFormat.startMessage(HEADER_BYTES
-                        + LabelWeights.getEncodedBytes(shape.objectiveCount())
-                        + embeddingSeeds.size()
-                        + parameters.length * Float.BYTES)
+        ByteBuffer message = BinaryFormat.startMessage(
+                        labelTotals == null ? BinaryFormat.FORMAT_VERSION : LabelTotals.FIRST_VERSION,
+                        HEADER_BYTES
+                                + (labelTotals == null ? 0 : LabelTotals.getEncodedBytes(shape.objectiveCount()))
+                                + LabelWeights.getEncodedBytes(shape.objectiveCount())
+                                + embeddingSeeds.size()
+                                + parameters.length * Float.BYTES)
                 .putInt(shape.featureCount())
                 .putInt(shape.dimension())
                 .putInt(shape.hiddenUnitCount())
                 .putInt(shape.objectiveCount());
-        embeddingSeeds.copyTo(labelWeights.encodeTo(message));
+        labelWeights.encodeTo(message);
+        if (labelTotals != null) {
+            labelTotals.encodeTo(message);
+        }
+        embeddingSeeds.copyTo(message);
         return BinaryFormat.finishMessage(message, parameters);
     }
 
@@ -166,6 +195,11 @@ public final class DenseNetwork {
     /** The caller must not modify the result. */
     LabelWeights getLabelWeights() {
         return labelWeights;
+    }
+
+    @Nullable
+    LabelTotals getLabelTotals() {
+        return labelTotals;
     }
 
     public Matrix getHiddenWeights() {

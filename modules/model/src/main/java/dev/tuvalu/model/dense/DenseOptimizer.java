@@ -76,7 +76,13 @@ public final class DenseOptimizer {
         LabelWeights labelWeights = network.getLabelWeights();
         ByteString seeds = network.getEmbeddingSeeds();
         updateInPlace(new DenseNetwork(shape, parameters, labelWeights, seeds), evidence, gradient);
-        var next = new DenseNetwork(shape, parameters, labelWeights.mergeWith(gradient.getLabelWeights()), seeds);
+        LabelTotals totals = network.getLabelTotals();
+        var next = new DenseNetwork(
+                shape,
+                parameters,
+                labelWeights.mergeWith(gradient.getLabelWeights()),
+                totals == null ? null : totals.addLabels(gradient.getLabelWeights()),
+                seeds);
         return new Result(next, encodeState(evidence), eventCount);
     }
 

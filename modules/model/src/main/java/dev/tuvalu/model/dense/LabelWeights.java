@@ -142,6 +142,10 @@ public final class LabelWeights {
         return weightSums[index] > 0 && eventCounts[index] > 0 ? weightSums[index] / eventCounts[index] : 1;
     }
 
+    double getWeightSum(int objective, int label) {
+        return weightSums[2 * objective + label];
+    }
+
     /** Returns the label's event count, which is nearly exact up to 100 and approaches {@link #MEMORY_EVENTS}. */
     double getEventCount(int objective, int label) {
         return eventCounts[2 * objective + label];

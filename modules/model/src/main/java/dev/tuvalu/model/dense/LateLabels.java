@@ -70,6 +70,14 @@ final class LateLabels {
         return sums[objective][LATE_COUNT];
     }
 
+    double getImmediateCount(int objective) {
+        return sums[objective][IMMEDIATE_COUNT];
+    }
+
+    double getImmediateWeight(int objective) {
+        return sums[objective][IMMEDIATE_WEIGHT];
+    }
+
     /** Returns the part of the positive labels' weight that arrived late. */
     double getShare(int objective) {
         double lateWeight = sums[objective][LATE_WEIGHT];

@@ -99,6 +99,10 @@ final class LossDerivatives {
     void setPastLabels(DenseNetwork network, int objective, ObjectiveLimiter objectiveLimiter) {
         LabelWeights past = network.getLabelWeights();
         limiter = past.getEventCount(objective, 0) > MIN_LIMITER_NEGATIVES ? objectiveLimiter : null;
+        LabelTotals totals = network.getLabelTotals();
+        if (totals != null) {
+            objectiveLimiter.setEarlierSwipes(totals.getSwipeCount(objective), totals.computeRate(objective));
+        }
         weightLimit = objectiveLimiter.getWeightLimit();
         dispersion = (float) past.getDispersion(objective);
         meanVariance = (float) past.getVarianceAtMean(objective);

@@ -7,6 +7,9 @@ package dev.tuvalu.model.late;
  * <p>Swipes earn a credit of predicted mass, which late labels spend. Labels beyond the credit are a <i>surplus</i>: no recent zeros oppose them,
  * so their loss has no minimum. The row's event count supplies one, the {@linkplain #estimateRate counted rate}. That is a mean over the row's lifetime, so a
  * higher {@link SustainedRate} replaces it.
+ *
+ * <p>A row is <i>viral</i> if most of its swipes preceded these statistics, and its labels since then exceed what was predicted for those. Its labels
+ * alone then give its rate.
  */
 final class LabelStatistics {
     /** The credit per predicted mass. Its excess over 1 lets ordinary training follow a rising rate. */
@@ -23,6 +26,15 @@ final class LabelStatistics {
 
     /** A surplus that persists through this many batches with swipes, 5 minutes of default ticks, is a real change of the rate. */
     private static final int MAX_LIMITED_BATCHES = 30_000;
+
+    /** A row's initial rate is the mean prediction of this many swipes. Later ones would have learned from the labels of earlier swipes. */
+    private static final int INITIAL_SWIPE_COUNT = 16;
+
+    /** The part of a request's bias that reaches the prediction of a viral clip, whose own labels have trained their interaction. */
+    private static final double REQUEST_BIAS_FRACTION = 0.5;
+
+    /** A deeper outage has lowered the rows so unevenly that their predictions say nothing about their rates. */
+    static final double MAX_OUTAGE_FACTOR = 3;
 
     private static final double MIN_RATE = 1e-9;
 
@@ -52,6 +64,14 @@ final class LabelStatistics {
     // Only for the statistics of all events.
     private long largestRowCount;
     private long eventsBeforeLateLabels;
+    private double earlierSwipeCount;
+    private double earlierRate;
+
+    // Only for a row.
+    private double initialRate;
+    private double initialOutageFactor;
+    /** The mean {@link RequestBiases#computeExcess} of the late events of the level. */
+    private double requestBias;
 
     private double credit;
     /** The part of the credit that was earned since the latest batch with late labels. */
@@ -74,13 +94,23 @@ final class LabelStatistics {
         return new LabelStatistics(/* hasHarmonicLevel= */ true);
     }
 
-    /** Until swipes are added, {@code priorRate} is the rate of the row's earlier events. */
-    static LabelStatistics createForRow(double priorRate) {
+    /** Until swipes are added, {@code priorRate} is the rate of the row's earlier events. An outage may have divided it by {@code outageFactor}. */
+    static LabelStatistics createForRow(double priorRate, double outageFactor) {
         var statistics = new LabelStatistics(/* hasHarmonicLevel= */ false);
         statistics.swipeWeight = 1;
         statistics.predictedMass = priorRate;
         statistics.labelMass = priorRate;
+        statistics.initialRate = priorRate;
+        statistics.initialOutageFactor = outageFactor;
         return statistics;
+    }
+
+    /** For the statistics of all events; has no effect after the first {@link #countEvents}. */
+    void setEarlierSwipes(double count, double rate) {
+        if (localEventCount == 0) {
+            earlierSwipeCount = count;
+            earlierRate = rate;
+        }
     }
 
     void countEvents(int count) {
@@ -93,6 +123,7 @@ final class LabelStatistics {
         swipeWeight += weight;
         predictedMass += predicted;
         labelMass += observed;
+        initialRate = localSwipeCount <= INITIAL_SWIPE_COUNT ? predictedMass / swipeWeight : initialRate;
         sustainedRate.addSwipes(weight, predicted, observed, unit, Math.max(swipeWeight, eventCount / workerRatio));
         double earned = CREDIT_FACTOR * predicted - observed;
         newCredit += earned;
@@ -124,6 +155,11 @@ final class LabelStatistics {
         return eventCount;
     }
 
+    /** Precedes {@link #addLateLabel} for the same event. */
+    void addRequestBias(double excess, double mass, double unit) {
+        requestBias += Math.min(1, mass / Math.min(lateMass + mass, LEVEL_MEMORY * unit)) * (excess - requestBias);
+    }
+
     void addLateLabel(long batchIndex, double mass, double prediction, double unit) {
         if (batchIndex != lateBatchIndex) {
             lateBatchIndex = batchIndex;
@@ -153,8 +189,33 @@ final class LabelStatistics {
 
     /** Returns the ratio of the level to the counted rate with which a surplus label is trained, or {@link ObjectiveLimiter#UNLIMITED}. */
     float limitSurplus() {
-        double ratio = computeLevelRatio();
-        isLimited |= ratio > LIMIT_RATIO;
+        return limitRatio(computeLevelRatio(), LIMIT_RATIO);
+    }
+
+    /** {@code outageFactor} is {@code totalRate}, that of all events, over their recent predictions. */
+    boolean isViral(double totalRate, double outageFactor) {
+        double factor = Math.max(outageFactor, initialOutageFactor);
+        double swipeCount = estimateSwipeCount();
+        return 2 * workerRatio * swipeWeight < swipeCount
+                && estimateLabelCount()
+                        > swipeCount * (initialOutageFactor > MAX_OUTAGE_FACTOR ? totalRate : initialRate * factor);
+    }
+
+    /** Like {@link #limitSurplus}, for a viral row whose predictions will still rise with those of all events, by {@code recoveryFactor}. */
+    float limitViralSurplus(double recoveryFactor) {
+        double rate = initialRate + estimateLabelCount() / estimateSwipeCount();
+        double level =
+                computeLevel() * recoveryFactor / StrictMath.exp(REQUEST_BIAS_FRACTION * Math.max(0, requestBias));
+        return limitRatio(level / Math.max(rate, sustainedRate.computeRate()), /* minRatio= */ 1);
+    }
+
+    /** Returns the rate of all events but those of {@code row}. */
+    double estimateRateWithout(LabelStatistics row) {
+        return estimateRate() - row.estimateLabelCount() / estimateSwipeCount();
+    }
+
+    private float limitRatio(double ratio, double minRatio) {
+        isLimited |= ratio > minRatio;
         if (!isLimited) {
             return ObjectiveLimiter.UNLIMITED;
         }
@@ -162,16 +223,32 @@ final class LabelStatistics {
         return (float) (limitedBatchCount < MAX_LIMITED_BATCHES ? ratio : Math.min(1, ratio));
     }
 
-    /** Returns the positive labels per swipe. The swipes that this worker has not seen count with the mean prediction of those that it has. */
+    /** Returns the positive labels per swipe. */
     double estimateRate() {
-        return Math.max(MIN_RATE, predictedMass / Math.max(MIN_RATE, swipeWeight) + estimateUnpredictedRate());
+        return Math.max(MIN_RATE, estimatePredictedRate() + estimateUnpredictedRate());
+    }
+
+    /** Returns the mean prediction of this worker's swipes, which represent those of the others, and of the earlier ones with their own rate. */
+    private double estimatePredictedRate() {
+        return Math.max(
+                MIN_RATE,
+                (earlierSwipeCount * earlierRate + workerRatio * predictedMass)
+                        / Math.max(MIN_RATE, earlierSwipeCount + workerRatio * swipeWeight));
     }
 
     /** Returns the part of {@link #estimateRate} that the predictions of the swipes lacked. */
     double estimateUnpredictedRate() {
-        double swipeCount = Math.max(
-                workerRatio * Math.max(1, swipeWeight), eventCount - workerRatio * (localEventCount - localSwipeCount));
-        return workerRatio * (labelMass - predictedMass) / swipeCount;
+        return workerRatio * (labelMass - predictedMass) / estimateSwipeCount();
+    }
+
+    private double estimateLabelCount() {
+        return workerRatio * labelMass;
+    }
+
+    private double estimateSwipeCount() {
+        return Math.max(
+                earlierSwipeCount + workerRatio * Math.max(1, swipeWeight),
+                eventCount - workerRatio * (localEventCount - localSwipeCount));
     }
 
     double computeLevel() {

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One objective's part of a {@link LateLabelLimiter}. A late label is limited by the row with the fewest events for which it is a surplus, or else by
+ * One objective's part of a {@link LateLabelLimiter}. A late label is limited by a viral row for which it is a surplus, or else by such a row with the fewest events, or else by
  * the statistics of all events. The rows with more events then keep their credit, so one clip's labels do not limit those of other clips.
  */
 public final class ObjectiveLimiter {
@@ -25,6 +25,9 @@ public final class ObjectiveLimiter {
     /** After such an outage, a row's level may reach this multiple of the rate of all events. */
     private static final double MAX_ROW_RATIO = 3;
 
+    /** After so many late labels without a swipe, the recent predictions are outdated. */
+    private static final int MAX_LABELS_SINCE_SWIPE = 256;
+
     private static final double RECENT_SWIPES = 256;
     private static final double RECENT_PREDICTED_MASS = 32;
     private static final Comparator<LabelStatistics> BY_EVENT_COUNT =
@@ -32,6 +35,7 @@ public final class ObjectiveLimiter {
 
     private final LabelStatistics total = LabelStatistics.createForAllEvents();
     private final WeightLimit weightLimit = new WeightLimit();
+    private final RequestBiases requestBiases = new RequestBiases();
     private final List<LabelStatistics> eventStatistics = new ArrayList<>();
 
     /** Null until the first late label. */
@@ -42,6 +46,7 @@ public final class ObjectiveLimiter {
 
     private TrainedRows batch = TrainedRows.EMPTY;
     private long batchIndex;
+    private long labelsSinceSwipe;
     private double recentPrediction;
     private double recentSwipeCount;
     private double recentImmediateMass;
@@ -56,6 +61,15 @@ public final class ObjectiveLimiter {
         if (cache != null) {
             findRowStatistics(cache);
         }
+    }
+
+    /** Takes the swipes that have trained the network. Only those before this worker's first events are used. */
+    public void setEarlierSwipes(double count, double rate) {
+        total.setEarlierSwipes(count, rate);
+    }
+
+    public RequestBiases getRequestBiases() {
+        return requestBiases;
     }
 
     public WeightLimit getWeightLimit() {
@@ -91,6 +105,11 @@ public final class ObjectiveLimiter {
         }
         if (!(weightSum > 0)) {
             return;
+        }
+        labelsSinceSwipe = 0;
+        int sample = (int) (batchIndex % block.count());
+        if (block.getSwipeWeight(sample) > 0) {
+            requestBiases.addSwipe(batch, block.first() + sample);
         }
         total.addSwipes(count, weightSum, predicted, observed, block.unit());
         recentSwipeCount = Math.min(RECENT_SWIPES, recentSwipeCount + count);
@@ -134,7 +153,8 @@ public final class ObjectiveLimiter {
         if (!(mass > 0)) {
             return UNLIMITED;
         }
-        collectStatistics(block.first() + event, block.getPrediction(event));
+        labelsSinceSwipe++;
+        collectStatistics(block, event, mass);
         LabelStatistics limiting = null;
         for (LabelStatistics statistics : eventStatistics) {
             statistics.addLateLabel(batchIndex, mass, block.getPrediction(event), block.unit());
@@ -146,6 +166,11 @@ public final class ObjectiveLimiter {
     }
 
     private float limitSurplus(LabelStatistics row, double mass, double unit) {
+        if (row != total && isViral(row)) {
+            double recoveryFactor =
+                    labelsSinceSwipe < MAX_LABELS_SINCE_SWIPE ? computeOutageFactor(total.estimateRateWithout(row)) : 1;
+            return row.limitViralSurplus(Math.min(LabelStatistics.MAX_OUTAGE_FACTOR, recoveryFactor));
+        }
         double totalRate = total.estimateRate();
         // The labels of such a row alone show that its rate is above that of all events.
         if (row == total || row.estimateUnpredictedRate() >= totalRate) {
@@ -160,8 +185,21 @@ public final class ObjectiveLimiter {
         return Math.max(total.limitSurplus(), rowRatio > 1 ? rowRatio : UNLIMITED);
     }
 
-    /** Lists the statistics of the event's rows by ascending event count, and then those of all events. */
-    private void collectStatistics(int event, double prediction) {
+    private boolean isViral(LabelStatistics row) {
+        double totalRate = total.estimateRate();
+        return row.isViral(totalRate, computeOutageFactor(totalRate));
+    }
+
+    /** Returns the factor by which the recent predictions are below {@code rate}. It is infinite before the first swipe. */
+    private double computeOutageFactor(double rate) {
+        return rate > recentPrediction ? rate / recentPrediction : 1;
+    }
+
+    /** Lists the statistics of the event's rows, the viral ones first and then by ascending event count, and last those of all events. */
+    private void collectStatistics(LabelBlock block, int indexInBlock, double mass) {
+        double outageFactor = computeOutageFactor(total.estimateRate());
+        int event = block.first() + indexInBlock;
+        double requestBias = requestBiases.computeExcess(batch, event);
         if (cache == null) {
             cache = new StatisticsCache();
             findRowStatistics(cache);
@@ -174,16 +212,24 @@ public final class ObjectiveLimiter {
                 if (!rows.getPresence()[row] || rows.getEventCounts()[row] < MIN_ROW_EVENTS) {
                     continue;
                 }
-                LabelStatistics statistics = cache.admitKey(batch.keys().getHash(row), prediction);
+                LabelStatistics statistics =
+                        cache.admitKey(batch.keys().getHash(row), block.getPrediction(indexInBlock), outageFactor);
                 statisticsByRow[row] = statistics;
                 if (statistics != null) {
                     statistics.setEventCount(rows.getEventCounts()[row]);
+                    statistics.addRequestBias(
+                            requestBiases.isRequestFeature(feature) ? 0 : requestBias, mass, block.unit());
                     total.raiseEventCount(statistics);
                     eventStatistics.add(statistics);
                 }
             }
         }
         eventStatistics.sort(BY_EVENT_COUNT);
+        for (int index = 0, viralCount = 0; index < eventStatistics.size(); index++) {
+            if (isViral(eventStatistics.get(index))) {
+                eventStatistics.add(viralCount++, eventStatistics.remove(index));
+            }
+        }
         eventStatistics.add(total);
     }
 }

@@ -18,9 +18,9 @@ final class StatisticsCache {
         return hashes[slot] == hash ? entries[slot] : null;
     }
 
-    /** Counts a late label for the key, and returns null if another key keeps the slot. A new entry has {@code prediction} as its prior rate. */
+    /** Counts a late label for the key, and returns null if another key keeps the slot. The other parameters are those of {@link LabelStatistics#createForRow}. */
     @Nullable
-    LabelStatistics admitKey(long hash, double prediction) {
+    LabelStatistics admitKey(long hash, double priorRate, double outageFactor) {
         int slot = getSlot(hash);
         if (findStatistics(hash) == null) {
             if (votes[slot] > 1) {
@@ -29,7 +29,7 @@ final class StatisticsCache {
             }
             hashes[slot] = hash;
             votes[slot] = 0;
-            entries[slot] = LabelStatistics.createForRow(prediction);
+            entries[slot] = LabelStatistics.createForRow(priorRate, outageFactor);
         }
         votes[slot] = (byte) Math.min(MAX_VOTES, votes[slot] + 1);
         return entries[slot];

@@ -60,7 +60,7 @@ public final class LocalModel implements AutoCloseable {
         accumulator = new GradientAccumulator(schema, settings);
         skipEncoder = new SkipEncoder(settings.skipRule());
         denseOptimizer = new DenseOptimizer(schema, settings);
-        network = DenseNetwork.createInitial(schema, settings);
+        network = DenseNetwork.createInitial(schema, settings).withLabelTotals();
     }
 
     public DenseNetwork getNetwork() {

@@ -1,11 +1,13 @@
 package dev.tuvalu.model.dense;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
 import dev.tuvalu.core.data.EventLabels;
+import dev.tuvalu.model.ModelShape;
 import dev.tuvalu.model.TestModel;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -26,13 +28,40 @@ class DenseNetworkTest {
     }
 
     @Test
+    void onlyANetworkWithLabelTotalsHasFormatVersion6() {
+        var labels = new EventLabels();
+        for (int event = 0; event < 4; event++) {
+            labels.add(/* positiveMask= */ event / 2, /* omittedMask= */ 0, /* weight= */ event < 2 ? 3 : 1);
+        }
+        labels.markAsLate(3);
+        var sums = new LabelWeights(1);
+        sums.addEvents(labels, new LabelWeights(1));
+        var shape = new ModelShape(MODEL.schema(), MODEL.settings());
+        ByteString encoded = new DenseNetwork(
+                        shape,
+                        network.getParameters(),
+                        sums,
+                        new LabelTotals(1).addLabels(sums),
+                        network.getEmbeddingSeeds())
+                .encode();
+
+        DenseNetwork decoded = decodeNetwork(MODEL, encoded);
+
+        assertThat(network.encode().byteAt(0)).isEqualTo((byte) 5);
+        assertThat(encoded.byteAt(0)).isEqualTo((byte) 6);
+        assertThat(decoded.encode()).isEqualTo(encoded);
+        assertThat(requireNonNull(decoded.getLabelTotals()).getSwipeCount(0)).isEqualTo(3);
+        assertThat(requireNonNull(decoded.getLabelTotals()).computeRate(0)).isEqualTo(2 / 7.0);
+    }
+
+    @Test
     void refusesNewerFormatVersion() {
         byte[] bytes = network.encode().toByteArray();
-        bytes[0] = 6;
+        bytes[0] = 7;
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> decodeNetwork(MODEL, ByteString.copyFrom(bytes)))
-                .withMessageContaining("format version 6");
+                .withMessageContaining("format version 7");
     }
 
     @Test

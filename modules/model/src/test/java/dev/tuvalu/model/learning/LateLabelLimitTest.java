@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -72,12 +73,26 @@ class LateLabelLimitTest {
 
     @Test
     @ExpectedToFail(
-            value = "A row's late labels are limited by the mean rate, which exceeds its own",
+            value = "After ten large steps of zeros, the clip is still predicted at its rate before any like",
             withExceptions = AssertionError.class)
     void aViralClipBelowTheMeanHasItsRateAfterItsLateLikes() {
         viralRate = 0.002;
 
         aViralClipHasItsRateAfterItsLateLikes(2000, 1, /* hasFailover= */ false, 1);
+    }
+
+    @Test
+    void aViralClipHasItsRateAfterThePredictionsOfAllClipsHaveRecovered() {
+        viralRate = 0.01;
+        trainEvents(drawSwipes(40_000), 500);
+        List<Event> viralSwipes = Stream.generate(this::drawViralSwipe).limit(20_000).toList();
+        trainEvents(mixEvents(removeLabels(viralSwipes, LIKE), drawSwipes(20_000)), 200);
+
+        List<Event> swipesWithFewLikes = mixEvents(removeLabels(drawSwipes(20_000), LIKE), drawSwipes(10_000));
+        trainEvents(mixEvents(listLateEvents(viralSwipes, LIKE), swipesWithFewLikes), 200);
+        trainEvents(drawSwipes(20_000), 200);
+
+        assertThat(measureCalibration(viralSwipes, LIKE)).isBetween(0.5, 2.0);
     }
 
     @ParameterizedTest(name = "{0} events a step, {1} workers, {2} swipes in the burst")
@@ -99,9 +114,6 @@ class LateLabelLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A new worker does not know the rate from before the outage",
-            withExceptions = AssertionError.class)
     void aBurstAfterAFailoverRestoresThePredictions() {
         trainBurstAfterFailover(150_000);
 
@@ -146,10 +158,13 @@ class LateLabelLimitTest {
         trainEvents(events.subList(0, 50_000), 500);
 
         // Each sampled event moves the clip, so a single measurement varies by a factor of 10.
+        List<Event> probes = IntStream.range(0, 2000)
+                .mapToObj(user -> new Event(user, VIRAL_CLIP, user % 200 == 0 ? 1 << LIKE : 0, 0, 1))
+                .toList();
         var calibrations = new StatsAccumulator();
         for (List<Event> part : Lists.partition(events.subList(50_000, events.size()), 2500)) {
             trainEvents(part, 500);
-            calibrations.add(measureCalibration(viralSwipes.subList(0, 1000), LIKE));
+            calibrations.add(measureCalibration(probes, LIKE));
         }
 
         assertThat(calibrations.mean()).isBetween(0.5, 2.0);
@@ -179,8 +194,8 @@ class LateLabelLimitTest {
         List<Event> burst = mixEvents(listLateEvents(viralSwipes, LIKE), impressions.subList(15_000, 16_500));
         trainEvents(mixEvents(burst, drawSwipes(10_000)), 500);
 
-        // The burst has 11 times the clip's rate, and the counted rate alone gives 2.15.
-        assertThat(measureCalibration(viralSwipes, LIKE)).isBetween(0.5, 2.25);
+        // The burst has 11 times the clip's rate.
+        assertThat(measureCalibration(viralSwipes, LIKE)).isBetween(1 / 1.5, 1.5);
     }
 
     /** A step has 100 impressions of the clip. */

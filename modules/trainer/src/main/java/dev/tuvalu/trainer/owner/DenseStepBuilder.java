@@ -7,6 +7,7 @@ import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.model.dense.DenseNetwork;
 import dev.tuvalu.model.dense.DenseOptimizer;
+import dev.tuvalu.model.dense.LabelTotals;
 import dev.tuvalu.shard.DenseState;
 import dev.tuvalu.shard.proto.DenseTrainingState;
 import dev.tuvalu.shard.proto.Step;
@@ -69,7 +70,10 @@ final class DenseStepBuilder implements StepBuilder {
 
     private DenseOptimizer.Result applyGradients() {
         DenseOptimizer.Result previous = requireNonNullElseGet(uncommitted, this::readCommitted);
-        DenseOptimizer.Result next = optimizer.applyGradients(previous.network(), previous.state(), gradients);
+        boolean hasTotals = context.cluster().getView().getClusterVersion() >= LabelTotals.MIN_CLUSTER_VERSION;
+        DenseNetwork network =
+                hasTotals && !gradients.isEmpty() ? previous.network().withLabelTotals() : previous.network();
+        DenseOptimizer.Result next = optimizer.applyGradients(network, previous.state(), gradients);
         gradients.clear();
         return new DenseOptimizer.Result(next.network(), next.state(), previous.eventCount() + next.eventCount());
     }
