@@ -67,7 +67,7 @@ It escapes if an approval and four further swipes were trained before it. It the
 or adds one that the previous rule lacked. `cancellationsEqualThoseOfANaiveReference` checks both bounds, and equality for swipes that are shuffled in groups of four.
 
 At first a late like and every positive label cancelled too, which [lost demotions](bugs/late-labels-and-hates-cancelled-skips.md). A late event does not name its swipe,
-and a history drops its older approvals, so even cancelling one skip per late like can cancel the wrong one. Late events therefore have no effect.
+and a history drops its older approvals, so even cancelling one skip per late like can cancel the wrong one. A late like therefore needs [a fingerprint of its swipe](bugs/late-like-cancelled-no-skip.md).
 
 `SkipRecordBenchmark 400000 4 6` ran three times, with both versions side by side on an overloaded host. Half of its swipes are approvals, so fewer users have demotions now.
 
@@ -80,7 +80,7 @@ and a history drops its older approvals, so even cancelling one skip per late li
 ## Ties among demoted scores
 
 A score is a 32-bit float that depends on no other candidate. Distinct predictions times up to 257 depths exceed its values, so some ties are unavoidable; `top_k` resolves them.
-Weighted sums could tie less often in ranges of negative floats, as probabilities do in small ones. That is untried.
+Weighted sums [tie less often in ranges of negative floats](bugs/demoted-sums-tied.md), as probabilities do in small ones.
 
 ## Speed
 

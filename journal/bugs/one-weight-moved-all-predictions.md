@@ -4,7 +4,7 @@
 
 **Cause.** The odds are corrected by the ratio of the labels' mean weights, and the event raised one mean a thousandfold.
 
-**Fix.** A weight counts with at most 32 times its label's past mean in the means, and 1,024 times in the gradients. A common factor of all weights still has no effect, and the mean follows a lasting change exponentially.
+**Fix.** A weight counts with at most 32 times its label's past mean in the means, and 8 to 1,024 times in the gradients. A common factor of all weights still has no effect, and the mean follows a lasting change exponentially.
 The caps begin once a label has occurred 8 times. The metrics use the uncapped weights.
 
 **The first fix was wrong.** It capped the gradients at 32 too. Another model tester sent one in 200 of a clip's negatives at the weight 200, and that clip was predicted at 0.026 instead of 0.005.
@@ -15,7 +15,19 @@ The caps begin once a label has occurred 8 times. The metrics use the uncapped w
 | 256 | Yes | 1.5 times too high |
 | 1,024 | Yes | 1.9 times too high |
 
-No cap satisfied both cases. A lasting bias of ordinary sampling is worse than a brief one after an outlier, so the highest was chosen. Rare events whose weight is rightly above it still count for less.
-Capping only the gradients of the dense network and of common rows is untried.
+No fixed cap satisfied both cases.
 
-**Tests.** In `LateLabelLimitTest`: `aClipWhoseNegativesAreSampledAtOneIn200HasItsRate`, `predictionsAreCalibrated20000EventsAfterOneWeightOfAMillion`, and `oneWeightOfAMillionLeavesOtherPredictionsCalibrated`, which is expected to fail.
+**The second fix.** Sampled events recur, and an outlier does not. A worker's cap starts at 8, rises to twice the heaviest event that has counted, up to 1,024, and halves in 131,072 batches.
+
+| After a weight of 1,000,000 | Cap of 1,024 | Rising cap |
+|---|--:|--:|
+| Synthetic likes 2,000 events later, six seeds | 1.55 to 1.89 times their rate | 0.94 to 1.18 |
+| KuaiRand's likes directly after it, alone in its step | 30 | 1.09 |
+
+Capping the error instead of the weight was rejected, because it biases a segment whose events all have one high weight. A heavy event that a worker sees less than once in an hour or two counts with 8 to 16 times the mean.
+An outlier among recurring heavy events counts with twice their weight.
+
+The test of the sampled clip took one measurement, which was 0.7 to 8.6 in six seeds before this fix and 0.2 to 3.2 after it. It now averages 60, with the same seed and limits.
+That mean is 1.5 to 11 in six seeds before the fix and 1.7 to 5.7 after it, which is [another bug](sampled-segment-overpredicted.md).
+
+**Tests.** In `LateLabelLimitTest`: `aClipWhoseNegativesAreSampledAtOneIn200HasItsRate`, `predictionsAreCalibrated20000EventsAfterOneWeightOfAMillion`, and `oneWeightOfAMillionLeavesOtherPredictionsCalibrated`.

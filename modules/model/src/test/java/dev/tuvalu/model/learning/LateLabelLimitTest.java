@@ -171,6 +171,23 @@ class LateLabelLimitTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A heavy event's curvature shortens its own step", withExceptions = AssertionError.class)
+    void aCategoryWhoseNegativesAreSampledAtOneIn100HasItsRate() {
+        List<Event> samples = Stream.generate(() -> drawUniformSwipe(random.nextBoolean() ? 0 : random.nextInt(1, 10)))
+                .filter(swipe -> swipe.weight == 1 || random.nextInt(100) == 0)
+                .limit(60_000)
+                .toList();
+
+        trainEvents(samples, 200);
+
+        List<Event> probes = Stream.generate(() -> drawUniformSwipe(0))
+                .map(swipe -> new Event(swipe.user, swipe.clip, swipe.positiveMask, 0, 1))
+                .limit(10_000)
+                .toList();
+        assertThat(measureCalibration(probes, FINISH)).isBetween(0.8, 1.25);
+    }
+
+    @Test
     void aClipWithLateLikesFollowsARiseOfItsRate() {
         assertRiseIsFollowed(400);
     }
@@ -265,6 +282,13 @@ class LateLabelLimitTest {
     private Event drawViralSwipe() {
         int like = random.nextDouble() < viralRate ? 1 : 0;
         return new Event(random.nextInt(3000), VIRAL_CLIP, drawLabel(-0.8) | like << LIKE, 0, weight);
+    }
+
+    /** All categories have one rate. A negative of category 0 has the weight 100. */
+    private Event drawUniformSwipe(int category) {
+        int positiveMask = 0b11 * drawLabel(-1.5);
+        float swipeWeight = category == 0 && positiveMask == 0 ? 100 : 1;
+        return new Event(random.nextInt(1000), category + 16 * random.nextInt(20), positiveMask, 0, swipeWeight);
     }
 
     private int drawLabel(double logit) {
