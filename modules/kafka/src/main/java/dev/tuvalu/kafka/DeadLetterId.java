@@ -138,7 +138,7 @@ record DeadLetterId(Origin origin, long offset, long version) {
         List<String> runs = listHeadersFromLast(record, RUN_HEADER);
         var ids = new ArrayList<DeadLetterId>();
         for (int index = 0; index < origin.depth(); index++) {
-            if (parseRunId(Iterables.get(runs, index, "")) == 0) {
+            if (index >= runs.size() || parseRunId(runs.get(index)) == 0) {
                 String span = Iterables.get(listHeadersFromLast(record, SPAN_HEADER), index, "");
                 ids.add(new DeadLetterId(
                         new Origin(origin.topic(), origin.partition(), SPAN_GROUP_PREFIX + span, index + 1, 0, 0),
