@@ -84,8 +84,9 @@ import java.util.stream.IntStream;
  * batches to their leaders. Thread-safe.
  */
 public final class IngestNode implements IngestService {
-    /** The most heap that one unit of {@code ingest.max_fingerprints} takes. */
-    public static final int FINGERPRINT_HEAP_BYTES = FingerprintSet.HEAP_BYTES;
+    /** The most heap that one unit of {@code ingest.max_fingerprints} takes, with its part of the reserve. */
+    public static final int FINGERPRINT_HEAP_BYTES =
+            FingerprintSet.HEAP_BYTES + FingerprintSet.HEAP_BYTES / IngestSettings.FINGERPRINTS_PER_RESERVE;
 
     private static final int MAX_COALESCED_BATCH_BYTES = 128 << 10;
 
@@ -205,7 +206,7 @@ public final class IngestNode implements IngestService {
             report.addProblemsBuilder()
                     .setCause(Problem.Cause.EVENTS_REFUSED)
                     .setDetail(
-                            "Batches of fewer than 100 events are refused at the limit of ingest.max_fingerprints, until older ones leave ingest.retry_horizon");
+                            "Batches of fewer than 100 events are refused above a rate of a twentieth of ingest.max_fingerprints per ingest.retry_horizon, until older ones expire");
         }
         if (partitions.stream().anyMatch(Partition::hasLostFingerprints)) {
             report.addProblemsBuilder()

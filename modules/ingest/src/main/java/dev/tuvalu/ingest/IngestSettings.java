@@ -24,6 +24,8 @@ public record IngestSettings(
         int maxEntryEvents,
         int maxEntryIds,
         long partitionHeapBytes) {
+    static final int FINGERPRINTS_PER_RESERVE = 20;
+
     private static final int MAX_ENTRY_EVENTS = 8000;
     private static final int MIN_LARGE_BATCH_EVENTS = 100;
 
@@ -71,9 +73,14 @@ public record IngestSettings(
     public long getMaxFingerprints(int eventCount) {
         if (eventCount == 0) {
             // Deletions, operations and updates of sources are rare, and no flood of events may block them.
-            return maxPartitionFingerprints + Math.ceilDiv(maxPartitionFingerprints, 100);
+            return maxPartitionFingerprints + getReserveFingerprints() + Math.ceilDiv(maxPartitionFingerprints, 100);
         }
         return maxPartitionFingerprints - (eventCount < MIN_LARGE_BATCH_EVENTS ? maxPartitionFingerprints / 10 : 0);
+    }
+
+    /** Returns the further fingerprints for batches beyond {@link #getMaxFingerprints}, which are admitted at a limited rate. */
+    public long getReserveFingerprints() {
+        return maxPartitionFingerprints / FINGERPRINTS_PER_RESERVE;
     }
 
     private static Duration readDuration(Config config, String key) {

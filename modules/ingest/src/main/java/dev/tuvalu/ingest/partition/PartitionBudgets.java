@@ -13,8 +13,20 @@ import dev.tuvalu.ingest.source.SourceOffsets;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds what one partition stores: its backlog, fingerprints, sources and unfinished deletions. */
-record PartitionBudgets(PartitionContext context, CommittedState state, UncommittedBatches uncommitted) {
+final class PartitionBudgets {
     static final long MAX_SOURCE_BYTES = Limits.MAX_PARTITION_SOURCE_BYTES;
+
+    private final PartitionContext context;
+    private final CommittedState state;
+    private final UncommittedBatches uncommitted;
+    private final FingerprintQuota fingerprintQuota;
+
+    PartitionBudgets(PartitionContext context, CommittedState state, UncommittedBatches uncommitted) {
+        this.context = context;
+        this.state = state;
+        this.uncommitted = uncommitted;
+        this.fingerprintQuota = new FingerprintQuota(context);
+    }
 
     /** Returns the error for a batch that exceeds a limit. Otherwise its new sources count from now on, so it must be appended. */
     @Nullable
@@ -26,8 +38,10 @@ record PartitionBudgets(PartitionContext context, CommittedState state, Uncommit
                             .formatted(context.partition(), PendingDeletions.MAX_SIZE_BYTES));
         }
         IngestSettings settings = context.settings();
-        long maxFingerprints = settings.getMaxFingerprints(batch.getLabels().size());
-        if (!batch.hasSource() && state.fingerprints().getSize() + uncommitted.getCount() >= maxFingerprints) {
+        int eventCount = batch.getLabels().size();
+        long fingerprintCount = state.fingerprints().getSize() + uncommitted.getCount();
+        if (!batch.hasSource() && !fingerprintQuota.tryAdmitBatch(eventCount, fingerprintCount)) {
+            long maxFingerprints = settings.getMaxFingerprints(eventCount);
             return context.metrics().recordRefusal(Refusal.FINGERPRINTS, context.partition(), maxFingerprints);
         }
         if (state.backlog().getSizeBytes() + uncommitted.getSizeBytes() >= settings.maxPartitionBacklogBytes()) {

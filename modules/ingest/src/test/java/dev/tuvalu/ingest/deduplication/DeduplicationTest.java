@@ -19,11 +19,13 @@ import dev.tuvalu.ingest.TestBatches;
 import dev.tuvalu.log.proto.LogMetadata;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
@@ -162,9 +164,6 @@ final class DeduplicationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Every fingerprint stays in memory for the retry horizon",
-            withExceptions = AssertionError.class)
     void acceptsASmallBatchSoonAfterAFloodOfSmallBatches() {
         startCluster("ingest.max_fingerprints = 20");
         IntStream.range(0, 18).forEach(number -> cluster.sendBatch(first, createBatch(number)));
@@ -174,6 +173,35 @@ final class DeduplicationTest {
         cluster.runForMillis(1000);
 
         assertThat(response).isCompleted();
+    }
+
+    /** The reserve has 100 fingerprints for 44 s of retention. Only the large batches reach the limit of 2,000. */
+    @ParameterizedTest
+    @CsvSource({"1, 1800", "100, 2000"})
+    void acceptsBatchesInEverySecondOfAFloodAndForgetsNone(int eventCount, int limit) {
+        startCluster("ingest { max_fingerprints = 2000, retry_horizon = 40s }");
+        var floodResponses = IntStream.range(0, limit)
+                .mapToObj(number -> first.ingest.sendEvents(createBatch(number, number == 0 ? 1 : eventCount)))
+                .toList();
+        cluster.runForMillis(2000);
+        assertThat(floodResponses).allMatch(response -> response.state() == Future.State.SUCCESS);
+
+        long acceptedCount = 0;
+        for (int second = 1; second <= 35; second++) {
+            int firstNumber = limit + 20 * second;
+            var responses = IntStream.range(firstNumber, firstNumber + 20)
+                    .mapToObj(number -> first.ingest.sendEvents(createBatch(number, eventCount)))
+                    .toList();
+            cluster.runForMillis(1000);
+            long count = responses.stream()
+                    .filter(response -> response.state() == Future.State.SUCCESS)
+                    .count();
+            assertThat(count).as("second %d", second).isPositive();
+            acceptedCount += count;
+        }
+
+        assertThat(acceptedCount).isBetween(70L, 100L);
+        assertThat(countCopiesAfterRetry(first)).isEqualTo(1);
     }
 
     @Test
