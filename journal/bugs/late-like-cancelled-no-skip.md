@@ -10,5 +10,12 @@ With no match or several it does nothing. The like of another clip matches one o
 **What remains.** A late like has no effect if it is trained before its swipe, or if its swipe precedes a restore: snapshots omit the hashes. If its swipe was no skip, it must be among the latest four.
 
 **Cost.** Only with `model.objectives`: a history has 29 words instead of 24, and a swipe has 16 bytes instead of 14 in a step.
+**That doubles the trainers' time for skip records.** `SkipRecordBenchmark 200000 4 4` ran three times side by side on an overloaded host. Prefetching the longer record, and keeping its fingerprints packed, are untried.
+
+| | Nanoseconds per swipe: encode + owner + standby |
+|---|---|
+| Before | 615, 748, 680 |
+| Without objectives | 613, 793, 807 |
+| With a fingerprint added to each swipe of the benchmark | 1,253, 1,766, 1,476 |
 
 **Tests.** `SkipRecordTest.aLateLikeCancelsTheSkipOfItsOwnSwipe` and `aLateLikeCancelsNoSkipAfterItsOwnSwipe`, and `SkipStoreTest.lateApprovalsEqualThoseOfANaiveReference`.

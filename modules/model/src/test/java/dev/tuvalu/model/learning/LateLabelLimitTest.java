@@ -85,7 +85,8 @@ class LateLabelLimitTest {
     void aViralClipHasItsRateAfterThePredictionsOfAllClipsHaveRecovered() {
         viralRate = 0.01;
         trainEvents(drawSwipes(40_000), 500);
-        List<Event> viralSwipes = Stream.generate(this::drawViralSwipe).limit(20_000).toList();
+        List<Event> viralSwipes =
+                Stream.generate(this::drawViralSwipe).limit(20_000).toList();
         trainEvents(mixEvents(removeLabels(viralSwipes, LIKE), drawSwipes(20_000)), 200);
 
         List<Event> swipesWithFewLikes = mixEvents(removeLabels(drawSwipes(20_000), LIKE), drawSwipes(10_000));
