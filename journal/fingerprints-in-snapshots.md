@@ -25,4 +25,4 @@ A new leader has neither, so the command then takes another cut, as it does for 
 - **The leader logs only unknown fingerprints,** so a restore into the same cluster adds nothing, unless a repair has lost them.
 - **The command shuffles each page,** because records in slot order form one probe chain in a growing table.
 
-The snapshot keeps format version 3. The previous release ignores the new files, so it can still restore a finalized cluster's model.
+The snapshot first kept format version 3, so that the previous release could restore it. A tester, which is a model, did that and got other demotions, so a finalized cluster's snapshot has version 4, which that release refuses.

@@ -9,7 +9,7 @@
   A trainer needs heap for four copies of the network per worker, and for about twelve more during a restore. At 59 MiB, one trainer with four workers and 2 GiB ran out of heap in three of four restores.
   One run with two trainers timed out on an overloaded machine, whose storage nodes could not deliver the entry in time. Both restores of 33 MiB succeeded.
   Counting the network in the batches in flight changed nothing, because such a schema already has one per worker.
-- **Second fix:** A trainer refuses to start unless those copies, with a worker for every partition, fit in half of its heap. That admits the 33 MiB that succeeded, and refuses the 59 MiB that failed. The copies themselves were not reduced.
+- **Second fix:** A trainer refuses to start unless those copies, with a worker for every partition, fit in half of its heap. That admits the 33 MiB that succeeded, and refuses the 59 MiB that failed. The copies themselves were not reduced. With 58 MiB and four workers, one restore succeeded at 3,260 MiB, just above that minimum.
   A trainer that never had all workers, or never restored, may have run with less heap, and needs more after the upgrade.
 - **Cost:** A call with the scope `admin` can have 60 MiB in place of 32.
 - **Tests:** `RestoreTest.restoresADenseNetworkThatExceedsOneMessage`, `ConfigurationTest.refusesADenseNetworkThatExceedsALogEntry` and `MemoryLimitTest.refusesATrainerWhoseHeapCannotRestoreTheDenseNetwork`.

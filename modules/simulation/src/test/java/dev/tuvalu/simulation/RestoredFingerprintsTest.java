@@ -169,6 +169,20 @@ class RestoredFingerprintsTest {
         assertThat(sendBatches(target, batches)).allMatch(TokenResponse::getDuplicate);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 4"})
+    void previousReleaseCanReadOnlyASnapshotOfItsClusterVersion(int clusterVersion, int formatVersion)
+            throws IOException {
+        Release release = ClusterVersions.OWN_RELEASE.toBuilder()
+                .setMaxClusterVersion(clusterVersion)
+                .build();
+        var source = new LifecycleFixture(directory, Scenario.startWithRelease(ClusterSpec.DEFAULT, release));
+
+        assertThat(source.takeSnapshot().resolve("manifest.json"))
+                .content()
+                .containsPattern("format_version\\D+" + formatVersion);
+    }
+
     private LifecycleFixture createTarget(String... overrides) {
         return new LifecycleFixture(directory, 2, ClusterSpec.DEFAULT.withOverrides(overrides));
     }

@@ -13,8 +13,8 @@ import com.typesafe.config.ConfigFactory;
  * model.conf     the settings that define the model, as a configuration file
  * shard-N.bin    RowOperation messages, each after its length as a varint, whose ranges cover shard N
  * dense.bin      one such message, with the dense model
- * fingerprints-P.bin  from cluster version 2: the FingerprintPage messages of partition P, each after its length. The
- *                manifest then has fingerprint_file_count. Earlier releases ignore both, and can still restore the model.
+ * fingerprints-P.bin  from version 4: the FingerprintPage messages of partition P, each after its length. The
+ *                manifest then has fingerprint_file_count.
  * SHA256SUMS     the SHA-256 of each other file, as sha256sum writes it
  * </pre>
  *
@@ -25,7 +25,11 @@ import com.typesafe.config.ConfigFactory;
  * without row_count holds only the record of deletions.
  */
 final class SnapshotFormat {
-    static final int VERSION = 3;
+    static final int VERSION = 4;
+
+    /** The version that is written at cluster version 1, whose release cannot read the later skip histories. */
+    static final int FIRST_CLUSTER_VERSION_FORMAT = 3;
+
     static final String MANIFEST_FILE = "manifest.json";
     static final String CONFIG_FILE = "model.conf";
     static final String LIFECYCLE_FILE = "lifecycle.bin";

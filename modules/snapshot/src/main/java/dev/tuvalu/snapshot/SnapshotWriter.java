@@ -237,7 +237,11 @@ public final class SnapshotWriter {
     }
 
     private void commitSnapshot() throws IOException {
-        manifest.put("format_version", SnapshotFormat.VERSION);
+        manifest.put(
+                "format_version",
+                SnapshotFingerprints.isSupported(topology)
+                        ? SnapshotFormat.VERSION
+                        : SnapshotFormat.FIRST_CLUSTER_VERSION_FORMAT);
         manifest.put("cluster_id", topology.getClusterId());
         manifest.put("created_at", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
         writeText(

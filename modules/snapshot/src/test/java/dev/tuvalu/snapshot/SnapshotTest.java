@@ -107,13 +107,13 @@ class SnapshotTest {
 
     @Test
     void refusesANewerFormat() throws IOException {
-        String manifest = "{\"format_version\": 4}";
+        String manifest = "{\"format_version\": 5}";
         Files.writeString(directory.resolve("manifest.json"), manifest);
         Files.writeString(
                 directory.resolve("SHA256SUMS"),
                 Hashing.sha256().hashString(manifest, StandardCharsets.UTF_8) + "  manifest.json\n");
 
-        assertRefused("format version 4; this release reads versions 1 to 3");
+        assertRefused("format version 5; this release reads versions 1 to 4");
     }
 
     @ParameterizedTest
