@@ -2,6 +2,8 @@ package dev.tuvalu.core.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.TuvaluException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongConsumer;
@@ -14,6 +16,11 @@ import java.util.function.LongConsumer;
  * wait exceeds {@link #TARGET_WAIT_NANOS}, and a queued one that has waited for {@link #MAX_WAIT_NANOS} nevertheless.
  */
 public final class ScoringQueue {
+    /** The error of a read that is shed after its I/O thread has admitted it. Shared, because a refusal must cost much less than a response. */
+    public static final TuvaluException RESUMED_READ_REFUSAL = new TuvaluException(
+            ErrorCode.OVERLOADED,
+            "Requests with a min_token arrive faster than this node serves them; retry after a delay");
+
     public static final long TARGET_WAIT_NANOS = MILLISECONDS.toNanos(10);
     public static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(25);
 

@@ -314,7 +314,10 @@ public abstract class OperationCall<Q, R extends Message> implements UploadPool.
 
     private void failCall(Throwable failure) {
         TuvaluException error = operation.recordFailure(failure);
-        if (error.getCode() == ErrorCode.OVERLOADED) {
+        if (error.equals(ScoringQueue.RESUMED_READ_REFUSAL)) {
+            // A longer delay would occupy the caller's streams, and leave the threads idle.
+            connection.getLoop().execute(() -> threadLoad.getScoringRefusals().sendRefusal(() -> sendError(error)));
+        } else if (error.getCode() == ErrorCode.OVERLOADED) {
             Admission.paceRefusal(admission.refusals, connection.getLoop(), () -> sendError(error));
         } else {
             sendError(error);

@@ -22,6 +22,7 @@ public final class FingerprintHistory {
     private static final int MAX_CUT_COUNT = 8;
 
     /** {@code halves} has the high and the low half of each batch. */
+    @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
     private record Entry(int second, long[] halves) {}
 
     /** A cut has the fingerprints up to {@code lastSecond}, except {@code laterBatches}. */

@@ -1,7 +1,5 @@
 package dev.tuvalu.shard.read;
 
-import dev.tuvalu.api.ErrorCode;
-import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.runtime.ScoringQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -12,11 +10,6 @@ import java.util.function.LongSupplier;
  * before most of their work, so this queue sheds them in an overload. Thread-safe.
  */
 final class ResumedReadQueue {
-    // Shared, because a refusal must cost much less than a response.
-    private final TuvaluException overload = new TuvaluException(
-            ErrorCode.OVERLOADED,
-            "Requests with a min_token arrive faster than this node serves them; retry after a delay");
-
     /** One step resumes many reads at once, so their waits do not count as an overload, which would make the steps rarer. */
     private final ScoringQueue queue = new ScoringQueue(_ -> {});
 
@@ -32,7 +25,7 @@ final class ResumedReadQueue {
     boolean tryAdmitRead(CompletableFuture<?> result) {
         boolean isRefused = queue.shouldRefuseArrival(nanoClock.getAsLong());
         if (isRefused) {
-            result.completeExceptionally(overload);
+            result.completeExceptionally(ScoringQueue.RESUMED_READ_REFUSAL);
         }
         return !isRefused;
     }
@@ -58,7 +51,7 @@ final class ResumedReadQueue {
 
                     @Override
                     public void refuseCall() {
-                        result.completeExceptionally(overload);
+                        result.completeExceptionally(ScoringQueue.RESUMED_READ_REFUSAL);
                     }
                 },
                 nanoClock.getAsLong());
