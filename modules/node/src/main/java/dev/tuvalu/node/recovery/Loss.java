@@ -5,7 +5,7 @@ import dev.tuvalu.api.SourceNames;
 /** A kind of lost state, and what its loss permits. */
 enum Loss {
     EVENTS("Lost events are not trained, although their tokens complete. A retry of their batch is trained or refused;"
-            + " after DATA_LOSS, send it with a new batch_id. A Kafka consumer skips the lost records that precede a surviving"
+            + " after DATA_LOSS, send it with a new batch_id. A Kafka consumer fails at the lost records that precede a surviving"
             + " batch of their source."),
     SHARD_UPDATES("A shard lacks the effect of events that other shards may have, so sending those again can train the"
             + " others twice. Restore a snapshot to make the shards agree."),
