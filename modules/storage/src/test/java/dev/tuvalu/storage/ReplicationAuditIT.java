@@ -8,8 +8,10 @@ import static dev.tuvalu.storage.TestLedgers.waitUntilNodeIsMissing;
 import static dev.tuvalu.storage.TestLedgers.waitUntilReplicated;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
 import dev.tuvalu.api.v1.StorageStatus;
 import dev.tuvalu.core.storage.LedgerStore.LedgerWriter;
+import dev.tuvalu.storage.bookkeeper.StorageMembership;
 import dev.tuvalu.storage.disk.VersionFile;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,22 @@ class ReplicationAuditIT extends StorageNodeFixture {
 
         assertThat(logBeforeRebuild).doesNotContain(NodeMain.PROBE_SUCCESS_LINE);
         killAndReadEntries(others, writer, 100);
+    }
+
+    /** To the other nodes, a running node without its membership is a killed one whose replacement has another address. */
+    @Test
+    void statusIsNotHealthyWhileADisplacedNodeIsStillRegistered() throws Exception {
+        waitUntilReplicated(ledgers);
+        NodeProcess displaced = cluster.getStorageNodes().getFirst();
+
+        new StorageMembership(cluster.connect().metadata())
+                .removeMember(HostAndPort.fromParts(TestCluster.HOST, displaced.getPort()));
+        try {
+            waitUntil(() -> assertThat(ledgers.getStatus().getUnderReplicatedLedgerCount())
+                    .isPositive());
+        } finally {
+            displaced.stop();
+        }
     }
 
     @Test

@@ -34,6 +34,9 @@ final class ReplicationAudit {
     /** A writer closes its ledger after two acknowledgements, so the third copy of the last entries may be in flight. */
     private static final Duration IN_FLIGHT_DELAY = Duration.ofSeconds(1);
 
+    /** Three session timeouts. */
+    private static final Duration MAX_STALE_REGISTRATION_AGE = Duration.ofSeconds(15);
+
     /** By default, the shortened delay ends at the next audit. */
     private static final int LAST_COPY_DELAY_DIVISOR = 10;
 
@@ -162,7 +165,9 @@ final class ReplicationAudit {
                 topology,
                 membership.listMembers(),
                 selectExpired(
-                        readOnlyTimers, Sets.difference(topology.machines().keySet(), topology.writable())));
+                        readOnlyTimers,
+                        Sets.difference(topology.machines().keySet(), topology.writable()),
+                        repairDelay));
         // Another bookie may have moved a copy, or found its own incomplete, in the same topology.
         if (!topology.equals(previousTopology) || ledgerCopies.hasReportedFindings()) {
             stableLedgerIds.clear();
@@ -229,14 +234,14 @@ final class ReplicationAudit {
 
     private StorageTopology readTopology() throws Exception {
         StorageTopology topology = StorageTopology.readTopology(bookKeeper, membership);
-        return topology.addDeparting(selectExpired(absenceTimers, topology.getMissingMembers()));
+        return topology.addDeparting(selectExpired(absenceTimers, topology.getMissingMembers(), repairDelay));
     }
 
-    /** Returns those of {@code bookies} that every call with these {@code timers} has named for {@code repairDelay}. */
-    private Set<BookieId> selectExpired(Map<BookieId, Stopwatch> timers, Set<BookieId> bookies) {
+    /** Returns those of {@code bookies} that every call with these {@code timers} has named for {@code delay}. */
+    private static Set<BookieId> selectExpired(Map<BookieId, Stopwatch> timers, Set<BookieId> bookies, Duration delay) {
         timers.keySet().retainAll(bookies);
         bookies.forEach(bookie -> timers.putIfAbsent(bookie, Stopwatch.createStarted()));
-        return Maps.filterValues(timers, timer -> timer.elapsed().compareTo(repairDelay) >= 0)
+        return Maps.filterValues(timers, timer -> timer.elapsed().compareTo(delay) >= 0)
                 .keySet();
     }
 
@@ -252,16 +257,18 @@ final class ReplicationAudit {
         findings.misplaced().stream()
                 .filter(isNeeded)
                 .forEach(metadata -> exposedZones.addAll(ledgerCopies.findExposedZones(metadata)));
+        // The registration of a killed and displaced bookie hides its ledgers. One that stays registered is running.
+        Set<BookieId> nonMembers = ledgerCopies.listWritableNonMembers();
+        boolean hasRecentNonMember = !selectExpired(nonMemberTimers, nonMembers, MAX_STALE_REGISTRATION_AGE)
+                .containsAll(nonMembers);
+        int ledgerCount = Math.max(ledgerIds.size(), hasRecentNonMember ? 1 : 0);
         membership.reportUnderReplicatedLedgers(
                 bookieId.getId(),
-                ledgerIds.size(),
+                ledgerCount,
                 findings.unavailable().stream().filter(isNeeded).count(),
                 Lists.transform(findings.incomplete(), LedgerMetadata::getLedgerId),
                 exposedZones);
-        isFullyReplicated = ledgerIds.isEmpty();
-        // A bookie that stays registered is running, and its copies count.
-        Set<BookieId> nonMembers = ledgerCopies.listWritableNonMembers();
-        boolean hasRecentNonMember = !selectExpired(nonMemberTimers, nonMembers).containsAll(nonMembers);
+        isFullyReplicated = ledgerCount == 0;
         if (findings.incomplete().stream().anyMatch(isNeeded)) {
             unreadyReason = INCOMPLETE_REASON;
         } else {
