@@ -7,6 +7,8 @@
 - **Format.** The version is added to the greeting's traffic class, of which the previous release uses only the remainder by three. So it is sent at cluster version 1 too: a connection from before the finalization must have it.
 - **Rejected.** A mark on method names, or a field in the requests, can be sent only after the finalization, so every stream of the cluster would have to be opened again then.
   Refusing nodes that are not in the placement would also refuse a new node whose peer has an older placement.
+- **Reruns.** With nodes of the previous release, the tester's scenario had 0 acknowledged batches, and all three old nodes exited. The history checker's upgrade from that release had no violation and no failed call of the Java client.
+  At a load of over 100, its scoring p99 outside faults was 53 ms, which misses a limit that is not enforced. Each ran once.
 - **Cost.** One comparison per call. The old node still answers from its own copies until they exceed `serving.max_lag`, with their true age.
 - **Tests.** `UpgradeTest.removedNodeOfTheOldReleaseReceivesNoStepAfterFinalization` was expected to fail. `StreamTest.requirementEndsTheStreamsAndCallsOfAnOlderReleaseOnly` covers the real transport.
 
