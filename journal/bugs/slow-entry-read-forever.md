@@ -11,7 +11,7 @@ Three such reads run at a time. An error names `tuvalu recover` only if BookKeep
 
 **Cost.** Each such entry first takes the ordinary timeout, and that attempt's responses still occupy the links. A read from three paused nodes fails after about 11 s instead of 10 s.
 
-**Result.** With 700 kbit/s from each storage node, a trainer restarted from two batches of 9,600 events in 99 s, with exact counts (one run, and none without the fix).
+**Result.** With 700 kbit/s from each storage node, a trainer restarted from two batches of 9,600 events in 99 s, with exact counts. Without the fix it still failed to read one entry after 111 s (one run each).
 Its other shard's appends failed meanwhile. At 2 Mbit/s that restart took 24 s, and 27 s without the fix, so its entries were too small to show the bug there.
 
 **Not covered.** The recovery of an open ledger, and appends, still have the timeout of 5 s.
