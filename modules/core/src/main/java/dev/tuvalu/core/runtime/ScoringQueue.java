@@ -17,6 +17,7 @@ import java.util.function.LongConsumer;
  */
 public final class ScoringQueue {
     /** The error of a read that is shed after its I/O thread has admitted it. Shared, because a refusal must cost much less than a response. */
+    @SuppressWarnings("StaticAssignmentOfThrowable") // Only its code and message are used.
     public static final TuvaluException RESUMED_READ_REFUSAL = new TuvaluException(
             ErrorCode.OVERLOADED,
             "Requests with a min_token arrive faster than this node serves them; retry after a delay");
