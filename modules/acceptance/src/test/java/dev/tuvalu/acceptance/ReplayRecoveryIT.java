@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A replay whose first batches are lost before any shard has trained them, while its later ones survive. */
+/** A replay with batches that are lost before any shard has trained them, while its later ones survive. */
 class ReplayRecoveryIT extends RecoveryFixture {
     private static final int EVENT_COUNT = 75_000;
     private static final int STRIPE_COUNT = 3;
@@ -30,7 +30,7 @@ class ReplayRecoveryIT extends RecoveryFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void repetitionTrainsTheLostBeginningOnce(boolean keepsIngestNodes) throws Exception {
+    void repetitionTrainsTheLostBatchesOnce(boolean keepsIngestNodes) throws Exception {
         Path events = writeEvents();
         String replayId = "--replay-id=" + keepsIngestNodes;
         List<String> earlierNames = listSources().stream().map(Source::getName).toList();

@@ -20,7 +20,7 @@ public final class ScoringQueue {
     @SuppressWarnings("StaticAssignmentOfThrowable") // Only its code and message are used.
     public static final TuvaluException RESUMED_READ_REFUSAL = new TuvaluException(
             ErrorCode.OVERLOADED,
-            "Requests with a min_token arrive faster than this node serves them; retry after a delay");
+            "Requests arrive faster than this node serves those with a min_token; retry after a delay");
 
     public static final long TARGET_WAIT_NANOS = MILLISECONDS.toNanos(10);
     public static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(25);

@@ -24,6 +24,14 @@ class RecentQueueWaitTest {
     }
 
     @Test
+    void forgetsLongWaitsWhileShorterOnesContinue() {
+        recordWaitsOfTwoThreads(1000, 20_000_000, 20_000_000);
+        recordWaitsOfTwoThreads(1000, 1_000_000, 1_000_000);
+
+        assertThat(wait.getMeanNanos()).isBetween(999_000L, 1_001_000L);
+    }
+
+    @Test
     void reportsOneOverloadedThreadBesideAnIdleOne() {
         recordWaitsOfTwoThreads(400, 0, 20_000_000);
 

@@ -21,7 +21,7 @@ public final class LabelWeights {
     /** A higher weight would let one event move its label's mean weight, and with it the odds of all predictions, by over 3%. */
     private static final double MAX_RATIO_IN_MEANS = 32;
 
-    /** The mean weight of fewer events caps no weight. */
+    /** The mean weight of fewer events caps no weight, unless the other label's mean is known and lower. */
     private static final double MIN_CAPPING_EVENTS = 8;
 
     private static final double MIN_DISPERSION = 1.0 / 32;
@@ -68,9 +68,13 @@ public final class LabelWeights {
     }
 
     private float computeWeightCap(int objective, int label, double maxRatio) {
-        return getEventCount(objective, label) < MIN_CAPPING_EVENTS
+        double meanWeight = getMeanWeight(objective, label);
+        if (getEventCount(objective, label) >= MIN_CAPPING_EVENTS) {
+            return (float) (maxRatio * meanWeight);
+        }
+        return getEventCount(objective, 1 - label) < MIN_CAPPING_EVENTS
                 ? Float.MAX_VALUE
-                : (float) (maxRatio * getMeanWeight(objective, label));
+                : (float) (maxRatio * Math.max(meanWeight, getMeanWeight(objective, 1 - label)));
     }
 
     /** Adds {@code labels}, whose weights the means of {@code past} cap. */

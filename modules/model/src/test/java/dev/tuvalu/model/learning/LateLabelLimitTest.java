@@ -144,6 +144,16 @@ class LateLabelLimitTest {
     }
 
     @Test
+    void oneWeightOfAMillionAmongTheFirstLikesLeavesOtherPredictionsCalibrated() {
+        trainEvents(drawSwipes(60), 20);
+
+        trainEvents(List.of(new Event(7_000_000, 7_000_000, 1 << LIKE, 0, 1e6f)), 20);
+        trainEvents(drawSwipes(20_000), 20);
+
+        assertThat(measureCalibration(drawSwipes(20_000), LIKE)).isBetween(0.8, 1.25);
+    }
+
+    @Test
     void aClipWhoseNegativesAreSampledAtOneIn200HasItsRate() {
         viralRate = 0.005;
         trainEvents(drawSwipes(20_000), 500);
