@@ -36,3 +36,12 @@ The same method, on another machine. The cells have the runs in their order.
 | Mean append to the event log, ms | 4.0, 3.4, 8.3 | 3.8, 3.8, 17.9 |
 
 The new build's freshness was worse in all three pairs, and its trainers used 4% to 18% more CPU. Its second run had a generator that was 6 ms late at p99, and its third had slow appends, so three runs do not separate the tails from the noise.
+
+Five further pairs, with `28e85ca7`, did not confirm that. Their host withheld up to a sixth of the CPU, and the tails follow that more than the commit.
+
+| | `5f1c16d4` | `28e85ca7` |
+|---|--:|--:|
+| Seconds for which the cores waited for the host | 458, 178, 33, 197, 15 | 51, 568, 7, 110, 80 |
+| Freshness p99, ms | 737, 1,475, 770, 209, 43 | 143, 1,442, 116, 48, 115 |
+| Scoring p99, ms | 174, 59, 25, 46, 7.0 | 13, 36, 8.8, 6.6, 15 |
+| Trainers' cores | 5.5, 5.7, 5.5, 5.8, 5.8 | 6.2, 5.8, 6.3, 5.6, 6.3 |

@@ -8,6 +8,7 @@
 With no match or several it does nothing. The like of another clip matches one of three skips once in 350,000 times.
 
 **What remains.** A late like has no effect if it is trained before its swipe, or if its swipe precedes a restore: snapshots omit the hashes. If its swipe was no skip, it must be among the latest four.
+If that swipe has left the history and the user has skipped the same clip since, the like is taken for that skip, and cancels too many.
 
 **Cost.** Only with `model.objectives`: a history has 29 words instead of 24, and a swipe has 16 bytes instead of 14 in a step.
 **That doubles the trainers' time for skip records.** `SkipRecordBenchmark 200000 4 4` ran three times side by side on an overloaded host. Prefetching the longer record, and keeping its fingerprints packed, are untried.

@@ -6,7 +6,7 @@
   An event without a timestamp counts as older than every deletion, as a Kafka record does: the other choice would bring a deleted user back from any file without that column.
   Events that are older than a truncated record need `--allow-unrecorded-deletions`.
 - **Cost:** A replay now needs the trainers for its first batch, and after an ingest failover or a deletion of one of its IDs; it waits until they have caught up.
-  `ReplayRecoveryIT` therefore kills them after the first events instead of before. Each ID that precedes the latest deletion costs one SHA-256.
+  `ReplayRecoveryIT` therefore kills them after the first events instead of before. It no longer loses a source's beginning, which the barrier now covers; only `FileReplayerTest` has that case. Each ID that precedes the latest deletion costs one SHA-256.
 - **Tests:** `DeletionRecordTest.replayOfOlderEventsBringsBackNoDeletedUser`, and `FileReplayerTest.filtersABatchAgainAfterAConcurrentDeletion` with its four neighbors.
 
 **Still open:** a user who returns after her deletion is not trained from a file without timestamps (`trainsAReturnedUserFromAFileWithoutTimestamps`).

@@ -66,6 +66,8 @@ import dev.tuvalu.ingest.proto.ListPartitionSourcesRequest;
 import dev.tuvalu.ingest.proto.ReadStateRequest;
 import dev.tuvalu.ingest.proto.ReadStateResponse;
 import dev.tuvalu.ingest.source.SourceRequests;
+import dev.tuvalu.model.dense.DenseModels;
+import dev.tuvalu.model.dense.LabelTotals;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,6 +145,7 @@ public final class IngestNode implements IngestService {
                             clockExchange,
                             storage,
                             settings,
+                            () -> cluster.getView().getClusterVersion(),
                             deadlines,
                             sequencer,
                             metrics),
@@ -409,6 +412,9 @@ public final class IngestNode implements IngestService {
                 checkClusterVersion("operation.undone_ranges", UndoneRanges.MIN_CLUSTER_VERSION);
             }
             OperationValidator.validateOperation(context.schema(), context.config(), request.getOperation());
+            if (DenseModels.hasLabelTotals(request.getOperation().getDenseModel())) {
+                checkClusterVersion("operation.dense_model", LabelTotals.MIN_CLUSTER_VERSION);
+            }
         } catch (TuvaluException error) {
             return CompletableFuture.failedFuture(error);
         }

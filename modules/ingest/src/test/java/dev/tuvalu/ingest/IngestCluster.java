@@ -56,11 +56,15 @@ public final class IngestCluster {
     public final Simulator simulator;
     public final SimulatedProcess client;
     public final List<Node> nodes = new ArrayList<>();
-    private final Placement.Builder placement =
-            Placement.newBuilder().setVersions(ClusterVersions.createState(ClusterVersions.MAX_VERSION));
+    private final Placement.Builder placement = Placement.newBuilder();
 
     /** Starts the nodes, and waits until partition p is led by node p modulo {@code nodeCount}. */
     public IngestCluster(long seed, int nodeCount, String overrides) {
+        this(seed, nodeCount, overrides, ClusterVersions.MAX_VERSION);
+    }
+
+    public IngestCluster(long seed, int nodeCount, String overrides, int clusterVersion) {
+        placement.setVersions(ClusterVersions.createState(clusterVersion));
         Config config = ConfigFactory.parseString(overrides).withFallback(ConfigFactory.defaultReference());
         simulator = new Simulator(seed);
         client = simulator.startProcess("client", config, 1, _ -> {});

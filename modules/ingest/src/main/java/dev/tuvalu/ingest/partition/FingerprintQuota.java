@@ -12,6 +12,9 @@ final class FingerprintQuota {
     /** Fingerprints expire once per second. The reserve opens after that long, and permits a burst of that length. */
     private static final long EXPIRY_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+    /** Before it, a successor may be of a release that refuses deletions from 1% above the limit. */
+    private static final int EXCESS_CLUSTER_VERSION = 2;
+
     private final PartitionContext context;
     private long reserveAvailableNanos;
 
@@ -32,9 +35,10 @@ final class FingerprintQuota {
             return true;
         }
         long reserveCount = settings.getReserveFingerprints();
+        long maxExcessCount = context.clusterVersion().getAsInt() >= EXCESS_CLUSTER_VERSION ? reserveCount : 0;
         // The rate alone is no bound, because it starts anew with each leader and each change of the horizon.
         if (reserveCount == 0
-                || fingerprintCount >= settings.maxPartitionFingerprints() + reserveCount
+                || fingerprintCount >= settings.maxPartitionFingerprints() + maxExcessCount
                 || nowNanos - reserveAvailableNanos < 0) {
             return false;
         }

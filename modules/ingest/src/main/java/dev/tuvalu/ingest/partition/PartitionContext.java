@@ -15,6 +15,7 @@ import dev.tuvalu.log.Log;
 import dev.tuvalu.log.LogSettings;
 import dev.tuvalu.log.StoredNames;
 import java.time.Duration;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** The loop, storage and settings of one partition, which outlive its leaderships. */
@@ -28,6 +29,7 @@ public record PartitionContext(
         CheckpointStore checkpoints,
         IngestSettings settings,
         Supplier<Duration> heartbeatInterval,
+        IntSupplier clusterVersion,
         RequestDeadlines deadlines,
         OperationSequencer sequencer,
         IngestMetrics metrics) {
@@ -39,6 +41,7 @@ public record PartitionContext(
             ClockExchange clockExchange,
             Storage storage,
             IngestSettings settings,
+            IntSupplier clusterVersion,
             RequestDeadlines deadlines,
             OperationSequencer sequencer,
             IngestMetrics metrics) {
@@ -53,6 +56,7 @@ public record PartitionContext(
                 new CheckpointStore(StoredNames.getFingerprintCheckpointName(partition), storage, loop),
                 settings,
                 node.liveConfig().followConfig(Timing::getHeartbeatInterval),
+                clusterVersion,
                 deadlines,
                 sequencer,
                 metrics);

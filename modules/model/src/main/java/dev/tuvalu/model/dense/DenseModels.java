@@ -44,6 +44,12 @@ public final class DenseModels {
         }
     }
 
+    /** Returns whether a valid or empty model has the format that requires {@link LabelTotals#MIN_CLUSTER_VERSION}. */
+    public static boolean hasLabelTotals(DenseModel model) {
+        return BinaryFormat.readVersion("The dense network", model.getNetwork(), Integer.MAX_VALUE)
+                >= LabelTotals.FIRST_VERSION;
+    }
+
     /**
      * Converts a model for a schema that has all features of {@code source}, in any order, and otherwise the same shape.
      * A further feature changes no score until it is trained: it gets hidden weights of 0, and either has no rows yet
