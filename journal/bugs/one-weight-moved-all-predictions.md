@@ -6,7 +6,7 @@
 
 **Fix.** A weight counts with at most 32 times its label's past mean in the means, and 8 to 1,024 times in the gradients. A common factor of all weights still has no effect, and the mean follows a lasting change exponentially.
 Until a label has occurred 8 times, the other label's mean stands in if it is higher. Before that addition, a model tester's outlier among the first likes doubled the predictions for 20,000 events.
-Only an objective's first 8 to 15 events have no cap. The metrics use the uncapped weights.
+No cap applies until the network has counted 8 events of either label. The metrics use the uncapped weights.
 
 **The first fix was wrong.** It capped the gradients at 32 too. Another model tester sent one in 200 of a clip's negatives at the weight 200, and that clip was predicted at 0.026 instead of 0.005.
 
