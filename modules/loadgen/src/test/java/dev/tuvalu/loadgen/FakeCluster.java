@@ -44,6 +44,9 @@ final class FakeCluster implements ClusterConnection {
     /** Replicas that claim to reflect every token, but have no rows. */
     final Set<String> emptyReplicas = new HashSet<>();
 
+    /** Tokens that no replica reflects. */
+    final Set<String> undoneTokens = new HashSet<>();
+
     /** The number of status calls for which a node still reports its sparse shard as loading. */
     final Multiset<String> loadingNodes = HashMultiset.create();
 
@@ -113,7 +116,7 @@ final class FakeCluster implements ClusterConnection {
 
     @Override
     public synchronized CompletableFuture<RowsResponse> getRows(Topology.Node node, RowsRequest request) {
-        var response = RowsResponse.newBuilder().setTokenReflected(true);
+        var response = RowsResponse.newBuilder().setTokenReflected(!undoneTokens.contains(request.getMinToken()));
         for (long id : request.getIdsList()) {
             int count = emptyReplicas.contains(node.getName())
                     ? 0

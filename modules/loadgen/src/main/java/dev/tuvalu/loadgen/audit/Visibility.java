@@ -64,12 +64,23 @@ public final class Visibility {
                         checkToken(barrier, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))));
     }
 
-    /** Like {@link #waitForAcknowledgedEvents}, for the events of {@code token}. */
+    /** Like {@link #waitForAcknowledgedEvents}, for the events of {@code token}. It also returns if a restore has undone them. */
     public long[] waitForToken(String token, Duration timeout) {
-        return retryUntilSuccess(timeout, () -> waitForResult(checkToken(token)));
+        return retryUntilSuccess(
+                timeout, () -> waitForResult(checkToken(token).exceptionallyCompose(this::checkNewBarrier)));
     }
 
-    /** Makes one attempt of {@link #waitForToken}, with concurrent calls to all replicas. */
+    /** No replica reflects an undone token, but a barrier after the restore covers it. Fails with {@code tokenError}. */
+    private CompletableFuture<long[]> checkNewBarrier(Throwable tokenError) {
+        return connection
+                .createBarrier()
+                // The token may become visible while no ingest node responds.
+                .orTimeout(MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                .thenCompose(this::checkToken)
+                .exceptionallyCompose(_ -> CompletableFuture.failedFuture(tokenError));
+    }
+
+    /** Checks {@code token} once, with concurrent calls to all replicas. */
     public CompletableFuture<long[]> checkToken(String token) {
         return checkToken(token, Long.MAX_VALUE);
     }
