@@ -27,6 +27,7 @@ import dev.tuvalu.cli.local.ClusterEndpoint;
 import dev.tuvalu.cli.local.NodeProbe;
 import dev.tuvalu.client.ClientSettings;
 import dev.tuvalu.client.NodeClient;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.loadgen.connection.Calls;
 import dev.tuvalu.loadgen.connection.GrpcConnection;
 import dev.tuvalu.monitoring.HealthCause;
@@ -92,7 +93,10 @@ final class RemoteModel implements ClusterModel, AutoCloseable {
 
     @Override
     public Cut createCut(String minToken) {
-        var request = CreateCutRequest.newBuilder().setMinToken(minToken).build();
+        var request = CreateCutRequest.newBuilder()
+                .setMinToken(minToken)
+                .setMaxClusterVersion(ClusterVersions.MAX_VERSION)
+                .build();
         return Calls.retryUntilSuccess(timeout, () -> {
             try {
                 return Calls.waitForResult(owners.callTrainer(

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.ErrorMessages;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.api.v1.CheckStopRequest;
 import dev.tuvalu.api.v1.CheckStopResponse;
@@ -27,6 +28,7 @@ import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.api.v1.UpgradeStatus;
 import dev.tuvalu.controller.membership.MembershipClient;
 import dev.tuvalu.core.cluster.Cluster;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.cluster.ClusterView;
 import dev.tuvalu.core.cluster.UpgradeStatuses;
 import dev.tuvalu.core.cluster.Zones;
@@ -181,6 +183,14 @@ record NodeAdmin(
     @Override
     public CompletableFuture<Cut> createCut(CreateCutRequest request) {
         requireTrainer();
+        int clusterVersion = cluster.requireView().getClusterVersion();
+        int callerVersion = Math.max(ClusterVersions.FIRST_VERSION, request.getMaxClusterVersion());
+        if (callerVersion < clusterVersion) {
+            throw ErrorMessages.createInvalidArgument(
+                    "max_cluster_version",
+                    "is %d, but the cluster has version %d. Use the snapshot command of the cluster's release"
+                            .formatted(callerVersion, clusterVersion));
+        }
         return new CutCoordinator(context, cluster)
                 .createCut(cluster.requireTokenIssuer().parseOwnToken(request.getMinToken(), "min_token"));
     }

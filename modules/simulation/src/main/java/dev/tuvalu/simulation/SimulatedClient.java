@@ -27,6 +27,7 @@ import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.SourceList;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
+import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.runtime.EventLoop;
 import dev.tuvalu.core.service.IngestService;
 import dev.tuvalu.frontend.NodeServices;
@@ -120,7 +121,10 @@ public final class SimulatedClient {
     }
 
     public CompletableFuture<Cut> createCut(SimulatedNode node, String minToken) {
-        var request = CreateCutRequest.newBuilder().setMinToken(minToken).build();
+        var request = CreateCutRequest.newBuilder()
+                .setMinToken(minToken)
+                .setMaxClusterVersion(ClusterVersions.MAX_VERSION)
+                .build();
         return callNode(
                 node, services -> services.admin().createCut(request), (_, cut) -> observer.observeCut(minToken, cut));
     }
