@@ -19,7 +19,7 @@ A new leader has neither, so the command then takes another cut, as it does for 
 ## Loading it
 
 - **Other partitions.** A fingerprint does not reveal its routing hash. Partition *p* of *N* therefore goes to each partition of *M* that equals *p* modulo gcd(*N*, *M*). That is one copy if *M* divides *N*, and up to *M* otherwise.
-- **A set that does not fit** must not make the snapshot unrestorable. The leader keeps what fits below the limit for small batches, and marks the rest as lost, as a repair does, until it would have expired. A snapshot of a partition that a repair has left uncertain has the same effect in another cluster.
+- **A set that does not fit** must not make the snapshot unrestorable. The leader keeps [what fits](bugs/restore-above-the-fingerprint-limit.md), and marks the rest as lost, as a repair does, until it would have expired. A snapshot of a partition that a repair has left uncertain has the same effect in another cluster.
 - **Ages** continue. With a full horizon for each, a cluster at 60% of its limit would have refused batches half an hour after a move. A new partition's clock starts at one day, because seconds are positive.
 - **The time since the snapshot** comes from wall clocks, so that an old backup loads nothing. Another cluster ignores its first hour. The first version ignored five minutes, and lost fingerprints early in the simulation, whose clocks differ by up to an hour.
 - **The leader logs only unknown fingerprints,** so a restore into the same cluster adds nothing, unless a repair has lost them.

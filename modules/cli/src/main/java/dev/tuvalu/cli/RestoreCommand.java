@@ -78,6 +78,11 @@ final class RestoreCommand extends Subcommand {
         try (var model = new RemoteModel(cluster.resolveEndpoint(), timeout.getTimeout())) {
             printResult(new ModelRestorer(model, snapshot, options, new SecureRandom()).restoreModel());
             printLostFingerprints(model.listSources());
+            if (snapshot.hasUnsupportedFingerprints(model.getTopology())) {
+                getOutput()
+                        .println(
+                                "The fingerprints were not restored, because the cluster has version 1. A retry of the snapshot's batches is trained again, unless you run \"tuvalu upgrade --finalize\" and restore again.");
+            }
             snapshot.getSources().ifPresent(this::printOverlap);
             snapshot.getSources()
                     .ifPresentOrElse(

@@ -329,7 +329,8 @@ public final class IngestNode implements IngestService {
             return CompletableFuture.completedFuture(
                     RestoreFingerprintsResponse.newBuilder().setExpired(true).build());
         }
-        return routeBatch(deadlines.addDeadline(FingerprintRestores.encodeRequest(request, elapsed.toSeconds())))
+        return routeBatch(deadlines.addDeadline(
+                        FingerprintRestores.encodeRequest(request, elapsed.toSeconds(), settings)))
                 .thenApply(_ -> RestoreFingerprintsResponse.getDefaultInstance());
     }
 

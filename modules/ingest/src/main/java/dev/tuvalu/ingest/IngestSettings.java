@@ -78,6 +78,16 @@ public record IngestSettings(
         return maxPartitionFingerprints - (eventCount < MIN_LARGE_BATCH_EVENTS ? maxPartitionFingerprints / 10 : 0);
     }
 
+    /**
+     * Returns the size up to which a restore fills a partition's set. A complete set may be as large as batches can make it. An
+     * incomplete one leaves a tenth of the limit for the small batches that follow the acceptance of its loss.
+     */
+    public long getMaxRestoredFingerprints(boolean isComplete) {
+        return isComplete
+                ? maxPartitionFingerprints + getReserveFingerprints()
+                : getMaxFingerprints(1) - maxPartitionFingerprints / 10;
+    }
+
     /** Returns the further fingerprints for batches beyond {@link #getMaxFingerprints}, which are admitted at a limited rate. */
     public long getReserveFingerprints() {
         return maxPartitionFingerprints / FINGERPRINTS_PER_RESERVE;

@@ -3,20 +3,31 @@ package dev.tuvalu.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import dev.tuvalu.api.ErrorCode;
+import dev.tuvalu.api.FingerprintPages;
 import dev.tuvalu.api.SourceNames;
+import dev.tuvalu.api.TuvaluException;
+import dev.tuvalu.api.v1.CreateCutRequest;
+import dev.tuvalu.api.v1.Cut;
+import dev.tuvalu.api.v1.DeleteRowsRequest;
 import dev.tuvalu.api.v1.Release;
 import dev.tuvalu.api.v1.RestoreFingerprintsRequest;
 import dev.tuvalu.api.v1.SendEventsRequest;
+import dev.tuvalu.api.v1.Source;
 import dev.tuvalu.api.v1.TokenResponse;
 import dev.tuvalu.api.v1.UpdateSourcesRequest;
 import dev.tuvalu.core.cluster.ClusterVersions;
 import dev.tuvalu.core.proto.Role;
 import dev.tuvalu.simulation.history.RowValue;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +38,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retries on a cluster that has restored the snapshot of another. */
 class RestoredFingerprintsTest {
+    private static final DeleteRowsRequest DELETION = DeleteRowsRequest.newBuilder()
+            .setBatchId("deletion")
+            .setFeature("user")
+            .addIds(0)
+            .build();
+
     @TempDir
     Path directory;
 
@@ -107,7 +124,7 @@ class RestoredFingerprintsTest {
     void clusterRefusesBatchesIfTheFingerprintsDoNotFitUntilTheOperatorAcceptsThat() throws IOException {
         var source = new LifecycleFixture(directory, "cluster.partitions=1");
         List<SendEventsRequest> batches = saveBatches(source, 0, 1200);
-        LifecycleFixture target = createTarget("cluster.partitions=1", "ingest.max_fingerprints=1200");
+        LifecycleFixture target = createTarget("cluster.partitions=1", "ingest.max_fingerprints=1000");
         target.restoreSnapshot(source.takeSnapshot());
         SendEventsRequest largeBatch = source.scenario
                 .requests
@@ -116,14 +133,82 @@ class RestoredFingerprintsTest {
 
         assertThatThrownBy(() -> sendBatches(target, List.of(largeBatch)))
                 .hasMessageContaining("fingerprints are lost");
-        target.createModel()
-                .updateSources(UpdateSourcesRequest.newBuilder()
-                        .setBatchId("accept")
-                        .addRemovedNames(SourceNames.LOST_FINGERPRINTS_MARKER)
-                        .build());
+        acceptFingerprintLoss(target);
 
         sendBatches(target, List.of(largeBatch));
         assertEachUserIsTrainedOnce(target, batches.size() + 100);
+    }
+
+    @Test
+    void clusterAdmitsSmallBatchesOnceTheOperatorAcceptsThatTheFingerprintsDidNotFit() throws IOException {
+        var source = new LifecycleFixture(directory, "cluster.partitions=4");
+        saveBatches(source, 0, 1200);
+        LifecycleFixture target = createTarget("cluster.partitions=1", "ingest.max_fingerprints=1000");
+        target.restoreSnapshot(source.takeSnapshot());
+
+        acceptFingerprintLoss(target);
+
+        assertThat(sendBatches(target, createBatches(source, 1200, 1250))).noneMatch(TokenResponse::getDuplicate);
+    }
+
+    @Test
+    void setThatEqualsTheLimitIsRestoredCompletely() throws IOException {
+        var source = new LifecycleFixture(directory, "cluster.partitions=1");
+        List<SendEventsRequest> batches = saveBatches(source, 0, 500);
+        LifecycleFixture target = createTarget("cluster.partitions=1", "ingest.max_fingerprints=500");
+        target.restoreSnapshot(source.takeSnapshot());
+
+        assertThat(target.createModel().listSources().getSourcesList()).isEmpty();
+        assertThat(sendBatches(target, batches)).allMatch(TokenResponse::getDuplicate);
+    }
+
+    @Test
+    void concurrentPagesThatDoNotFitLeaveRoomForControlRecords() {
+        LifecycleFixture target = createTarget("cluster.partitions=1", "ingest.max_fingerprints=1000");
+        SimulatedCluster cluster = target.scenario.cluster;
+        var random = new Random(1);
+        var responses = new ArrayList<CompletableFuture<?>>();
+        for (int page = 0; page < 4; page++) {
+            ByteBuffer records = ByteBuffer.allocate(500 * FingerprintPages.RECORD_BYTES);
+            while (records.hasRemaining()) {
+                records.putLong(random.nextLong()).putLong(random.nextLong()).putInt(0);
+            }
+            var request = RestoreFingerprintsRequest.newBuilder().setBatchId("restore");
+            // No simulated wall clock has reached this time.
+            request.getPageBuilder()
+                    .setUnixMillis(Duration.ofHours(2).toMillis())
+                    .setRecords(ByteString.copyFrom(records.flip()));
+            responses.add(cluster.getNode("ingest-0")
+                    .callService(services -> services.ingest().restoreFingerprints(request.build())));
+        }
+        responses.forEach(response -> cluster.awaitResult(response, Scenario.TIMEOUT));
+
+        assertThat(target.createModel().listSources().getSourcesList())
+                .extracting(Source::getName)
+                .containsExactly(SourceNames.LOST_FINGERPRINTS_MARKER);
+        acceptFingerprintLoss(target);
+        assertThat(target.createModel().listSources().getSourcesList()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The fingerprint of a deletion has the index of its table",
+            withExceptions = AssertionError.class)
+    void clusterWithOtherFeatureIdsRecognizesTheRetryOfADeletion() throws IOException {
+        LifecycleFixture target = restoreReturnedUser("model.features=[clip,user,author,category]");
+
+        sendDeletion(target);
+
+        assertThat(target.listUsers()).containsExactly(0L);
+    }
+
+    @Test
+    void clusterWithTheSameFeatureIdsRecognizesTheRetryOfADeletion() throws IOException {
+        LifecycleFixture target = restoreReturnedUser("model.features=[user,clip,author,category,sound]");
+
+        sendDeletion(target);
+
+        assertThat(target.listUsers()).containsExactly(0L);
     }
 
     @Test
@@ -183,8 +268,64 @@ class RestoredFingerprintsTest {
                 .containsPattern("format_version\\D+" + formatVersion);
     }
 
+    @Test
+    void finalizedClusterRefusesACutToTheSnapshotCommandOfThePreviousRelease() {
+        assertThatThrownBy(() -> createCutWithoutVersion(2))
+                .isInstanceOfSatisfying(
+                        TuvaluException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT))
+                .hasMessageContaining("max_cluster_version");
+        assertThat(createCutWithoutVersion(1).getVersionsList()).isNotEmpty();
+    }
+
+    private static Cut createCutWithoutVersion(int clusterVersion) {
+        Release release = ClusterVersions.OWN_RELEASE.toBuilder()
+                .setMaxClusterVersion(clusterVersion)
+                .build();
+        SimulatedCluster cluster = Scenario.startWithRelease(ClusterSpec.DEFAULT, release).cluster;
+        return cluster.awaitResult(
+                cluster.getNode("trainer-0")
+                        .callService(services -> services.admin().createCut(CreateCutRequest.getDefaultInstance())),
+                Scenario.TIMEOUT);
+    }
+
     private LifecycleFixture createTarget(String... overrides) {
         return new LifecycleFixture(directory, 2, ClusterSpec.DEFAULT.withOverrides(overrides));
+    }
+
+    /** Returns a cluster with the snapshot of a user who has one event before and one after {@link #DELETION}. */
+    private LifecycleFixture restoreReturnedUser(String features) throws IOException {
+        var source = new LifecycleFixture(directory);
+        saveBatches(source, 0, 1);
+        SimulatedCluster cluster = source.scenario.cluster;
+        cluster.awaitResult(cluster.getClient().deleteRows(cluster.getNode("ingest-0"), DELETION), Scenario.TIMEOUT);
+        saveBatches(source, 0, 1);
+        LifecycleFixture target = createTarget(features);
+        target.restoreSnapshot(source.takeSnapshot());
+        return target;
+    }
+
+    private static void sendDeletion(LifecycleFixture fixture) {
+        SimulatedCluster cluster = fixture.scenario.cluster;
+        cluster.awaitResult(
+                cluster.getNode("ingest-0")
+                        .callService(services -> services.ingest().deleteRows(DELETION)),
+                Scenario.TIMEOUT);
+        fixture.scenario.simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    private static void acceptFingerprintLoss(LifecycleFixture fixture) {
+        fixture.createModel()
+                .updateSources(UpdateSourcesRequest.newBuilder()
+                        .setBatchId("accept")
+                        .addRemovedNames(SourceNames.LOST_FINGERPRINTS_MARKER)
+                        .build());
+    }
+
+    private static List<SendEventsRequest> createBatches(LifecycleFixture fixture, long firstId, long endId) {
+        return LongStream.range(firstId, endId)
+                .mapToObj(id -> fixture.scenario.requests.createBatch(id).build())
+                .toList();
     }
 
     private static void restartIngestNodes(LifecycleFixture fixture) {
@@ -195,9 +336,7 @@ class RestoredFingerprintsTest {
 
     /** Saves one batch per user. */
     private static List<SendEventsRequest> saveBatches(LifecycleFixture fixture, long firstId, long endId) {
-        List<SendEventsRequest> batches = LongStream.range(firstId, endId)
-                .mapToObj(id -> fixture.scenario.requests.createBatch(id).build())
-                .toList();
+        List<SendEventsRequest> batches = createBatches(fixture, firstId, endId);
         batches.stream()
                 .map(fixture.scenario.traffic::sendBatch)
                 .toList()

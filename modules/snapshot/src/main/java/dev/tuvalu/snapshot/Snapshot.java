@@ -6,6 +6,7 @@ import com.typesafe.config.Config;
 import dev.tuvalu.api.v1.DenseModel;
 import dev.tuvalu.api.v1.RowOperation;
 import dev.tuvalu.api.v1.SnapshotOrigin;
+import dev.tuvalu.api.v1.Topology;
 import dev.tuvalu.core.data.DeletionSet;
 import dev.tuvalu.core.data.RowOperations;
 import dev.tuvalu.dataset.Progress;
@@ -73,6 +74,11 @@ public final class Snapshot {
 
     Instant getCreationTime() {
         return Instant.parse(manifest.getString("created_at"));
+    }
+
+    /** Returns whether the snapshot has fingerprints that a cluster of {@code topology} cannot load. */
+    public boolean hasUnsupportedFingerprints(Topology topology) {
+        return fingerprints.isOmittedBy(topology);
     }
 
     SnapshotFingerprints getFingerprints() {

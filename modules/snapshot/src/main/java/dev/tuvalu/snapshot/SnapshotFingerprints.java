@@ -81,22 +81,48 @@ final class SnapshotFingerprints {
 
     void restoreFingerprints(ClusterModel cluster, String batchId) throws IOException {
         if (isSupported(cluster.getTopology())) {
+            long[] recordCounts = countRecords(cluster);
             ShardTasks.runForEachShard(
                     partitionCount,
                     cluster.getMaxThreadCount(),
                     partition -> files.streamFile(
                             SnapshotFormat.getFingerprintFile(partition),
-                            input -> restorePartition(cluster, batchId, partition, input)));
+                            input -> restorePartition(cluster, batchId, partition, recordCounts, input)));
         }
     }
 
-    private void restorePartition(ClusterModel cluster, String batchId, int partition, InputStream input)
+    boolean isOmittedBy(Topology topology) {
+        return partitionCount > 0 && !isSupported(topology);
+    }
+
+    /** Returns the number of records in each partition's file. */
+    private long[] countRecords(ClusterModel cluster) throws IOException {
+        var recordCounts = new long[partitionCount];
+        ShardTasks.runForEachShard(
+                partitionCount,
+                cluster.getMaxThreadCount(),
+                partition -> files.streamFile(SnapshotFormat.getFingerprintFile(partition), input -> {
+                    for (var page = FingerprintPage.parseDelimitedFrom(input);
+                            page != null;
+                            page = FingerprintPage.parseDelimitedFrom(input)) {
+                        recordCounts[partition] += page.getRecords().size() / RECORD_BYTES;
+                    }
+                }));
+        return recordCounts;
+    }
+
+    private void restorePartition(
+            ClusterModel cluster, String batchId, int partition, long[] recordCounts, InputStream input)
             throws IOException {
         Topology topology = cluster.getTopology();
         boolean isOrigin = topology.getClusterId().equals(files.getManifest().getString("cluster_id"));
         // A batch's partition is its routing hash modulo the count, which a fingerprint does not reveal.
         int targetCount = topology.getPartitionLeadersCount();
         int stride = IntMath.gcd(partitionCount, targetCount);
+        long totalRecordCount = IntStream.range(0, partitionCount)
+                .filter(source -> source % stride == partition % stride)
+                .mapToLong(source -> recordCounts[source])
+                .sum();
         for (var page = FingerprintPage.parseDelimitedFrom(input);
                 page != null;
                 page = FingerprintPage.parseDelimitedFrom(input)) {
@@ -105,7 +131,8 @@ final class SnapshotFingerprints {
                     var request = RestoreFingerprintsRequest.newBuilder()
                             .setBatchId(batchId)
                             .setPartition(target)
-                            .setPage(part);
+                            .setPage(part)
+                            .setTotalRecordCount(totalRecordCount);
                     if (cluster.restoreFingerprints(request.build()).getExpired()) {
                         // Later pages are younger only by the duration of the copy, which follows the cut.
                         return;

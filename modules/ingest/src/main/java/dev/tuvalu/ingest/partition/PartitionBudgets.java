@@ -39,7 +39,7 @@ final class PartitionBudgets {
         }
         IngestSettings settings = context.settings();
         int eventCount = batch.getLabels().size();
-        long fingerprintCount = state.fingerprints().getSize() + uncommitted.getCount();
+        long fingerprintCount = state.fingerprints().getSize() + uncommitted.getFingerprintCount();
         if (!batch.hasSource() && !fingerprintQuota.tryAdmitBatch(eventCount, fingerprintCount)) {
             long maxFingerprints = settings.getMaxFingerprints(eventCount);
             return context.metrics().recordRefusal(Refusal.FINGERPRINTS, context.partition(), maxFingerprints);

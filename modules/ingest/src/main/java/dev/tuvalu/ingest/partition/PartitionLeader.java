@@ -252,9 +252,7 @@ public final class PartitionLeader {
     private CompletableFuture<AppendBatchResponse> queueBatch(AppendBatchRequest request) {
         StoredBatch batch = request.getBatch().hasRestoredFingerprints()
                 ? FingerprintRestores.selectNewFingerprints(
-                        request.getBatch(),
-                        state.fingerprints(),
-                        context.settings().getMaxFingerprints(1))
+                        request.getBatch(), state.fingerprints(), uncommitted.getFingerprintCount(), context.settings())
                 : state.deletions().applyAnnouncement(request.getBatch());
         long nowNanos = scope.getNanos();
         CompletableFuture<AppendBatchResponse> response = uncommitted.addBatch(batch, nowNanos);

@@ -3,6 +3,7 @@ package dev.tuvalu.ingest.partition;
 import static java.util.Objects.requireNonNull;
 
 import dev.tuvalu.api.Fingerprint;
+import dev.tuvalu.api.FingerprintPages;
 import dev.tuvalu.api.TuvaluException;
 import dev.tuvalu.core.proto.StoredBatch;
 import dev.tuvalu.ingest.BatchEncoder;
@@ -18,6 +19,7 @@ final class UncommittedBatches {
 
     private final Map<Fingerprint, Batch> batches = new LinkedHashMap<>();
     private CompletableFuture<?> latestSourceUpdate = CompletableFuture.completedFuture(null);
+    private long restoredFingerprintCount;
     private long sizeBytes;
     private long sourceSizeBytes;
 
@@ -28,12 +30,14 @@ final class UncommittedBatches {
         if (batch.hasSourceUpdate()) {
             latestSourceUpdate = response;
         }
+        restoredFingerprintCount += countRestoredFingerprints(batch);
         sizeBytes += batch.getSerializedSize();
         sourceSizeBytes += batch.getSource().getSerializedSize();
         return response;
     }
 
     Batch removeBatch(StoredBatch batch) {
+        restoredFingerprintCount -= countRestoredFingerprints(batch);
         sizeBytes -= batch.getSerializedSize();
         sourceSizeBytes -= batch.getSource().getSerializedSize();
         return requireNonNull(batches.remove(BatchEncoder.getFingerprint(batch)));
@@ -53,8 +57,9 @@ final class UncommittedBatches {
         return change.isDone() ? null : change;
     }
 
-    int getCount() {
-        return batches.size();
+    /** Returns an upper bound of the fingerprints that the commit of these batches adds. */
+    long getFingerprintCount() {
+        return batches.size() + restoredFingerprintCount;
     }
 
     long getSizeBytes() {
@@ -68,5 +73,9 @@ final class UncommittedBatches {
 
     void failBatches(TuvaluException cause) {
         batches.values().forEach(batch -> batch.response().completeExceptionally(cause));
+    }
+
+    private static int countRestoredFingerprints(StoredBatch batch) {
+        return batch.getRestoredFingerprints().getRecords().size() / FingerprintPages.RECORD_BYTES;
     }
 }
