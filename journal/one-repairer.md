@@ -18,5 +18,8 @@ Three things that auto-recovery did had to be kept:
 
 **Wrong guess.** I first made a lost copy part of `isMisplaced`. `ZonePlacementTest` relies on a relocation for each misplaced ensemble of members, so the audit asks separately.
 
-**Cost.** A ledger's target follows from a hash, so a target that is registered but cannot copy delays that ledger, where auto-recovery retried at random.
+**Second wrong guess.** I expected that a target that is registered but cannot copy would only delay its ledgers. It [blocked their rebuild](bugs/rebuild-with-a-target-that-cannot-copy.md),
+because the target follows from a hash, where auto-recovery retried at random.
+
+**Cost.** Each such target delays a ledger by about 30 s.
 A rebuild can begin up to two audits, or 10 s, after the delay. The rate limit is the same 32 MiB/s per node; the rate itself was not measured.

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.BKException;
@@ -30,6 +31,9 @@ import org.slf4j.LoggerFactory;
 final class PlacementRepair {
     private static final Logger LOGGER = LoggerFactory.getLogger(PlacementRepair.class);
 
+    /** The time that a target has for a rebuild, before the next one begins it too. */
+    private static final Duration REBUILD_TIMEOUT = Duration.ofSeconds(30);
+
     private final LedgerManager ledgerManager;
     private final LedgerStore ledgers;
     private final CopyRepair copies;
@@ -37,6 +41,7 @@ final class PlacementRepair {
     private final Duration openLedgerTimeout;
     private final BooleanSupplier canPlaceLedger;
     private final Map<Long, Stopwatch> openLedgerTimers = new HashMap<>();
+    private final Map<Long, Stopwatch> rebuildTimers = new HashMap<>();
 
     /** A writer has {@code openLedgerTimeout} to leave a misplaced ledger before it is fenced. */
     PlacementRepair(
@@ -56,25 +61,43 @@ final class PlacementRepair {
 
     /** Discards the timers of the ledgers that are no longer misplaced. */
     void retainLedgers(List<LedgerMetadata> misplaced) {
-        openLedgerTimers
-                .keySet()
-                .retainAll(misplaced.stream().map(LedgerMetadata::getLedgerId).collect(Collectors.toSet()));
+        Set<Long> ledgerIds =
+                misplaced.stream().map(LedgerMetadata::getLedgerId).collect(Collectors.toSet());
+        openLedgerTimers.keySet().retainAll(ledgerIds);
+        rebuildTimers.keySet().retainAll(ledgerIds);
+    }
+
+    /** Returns how many timeouts have expired since the first of the consecutive calls that found a second target for a rebuild. */
+    long countRetries(LedgerMetadata metadata, StorageTopology topology) {
+        long ledgerId = metadata.getLedgerId();
+        if (metadata.getAllEnsembles().values().stream()
+                .allMatch(ensemble -> topology.planRelocation(
+                                ledgerId, ensemble, metadata.getAckQuorumSize(), /* retryCount= */ 1)
+                        .isEmpty())) {
+            rebuildTimers.remove(ledgerId);
+            return 0;
+        }
+        return rebuildTimers
+                .computeIfAbsent(ledgerId, _ -> Stopwatch.createStarted())
+                .elapsed()
+                .dividedBy(REBUILD_TIMEOUT);
     }
 
     /** Returns whether this bookie is to take over a copy of the ledger. */
-    boolean isTarget(LedgerMetadata metadata, StorageTopology topology) {
+    boolean isTarget(LedgerMetadata metadata, StorageTopology topology, long retryCount) {
         return metadata.getAllEnsembles().keySet().stream()
-                .anyMatch(firstEntryId ->
-                        findOwnRelocation(metadata, firstEntryId, topology).isPresent());
+                .anyMatch(firstEntryId -> findOwnRelocation(metadata, firstEntryId, topology, retryCount)
+                        .isPresent());
     }
 
-    void relocateCopies(LedgerMetadata metadata, StorageTopology topology) throws Exception {
+    void relocateCopies(LedgerMetadata metadata, StorageTopology topology, long retryCount) throws Exception {
         long ledgerId = metadata.getLedgerId();
         try {
             for (long firstEntryId : metadata.getAllEnsembles().keySet()) {
-                if (findOwnRelocation(metadata, firstEntryId, topology).isPresent()
+                if (findOwnRelocation(metadata, firstEntryId, topology, retryCount)
+                                .isPresent()
                         && (metadata.isClosed() || closeAfterTimeout(metadata))) {
-                    relocateCopy(ledgerId, firstEntryId, topology);
+                    relocateCopy(ledgerId, firstEntryId, topology, retryCount);
                 }
             }
         } catch (BKException.BKNoSuchLedgerExistsOnMetadataServerException _) {
@@ -85,9 +108,12 @@ final class PlacementRepair {
     }
 
     private Optional<Relocation> findOwnRelocation(
-            LedgerMetadata metadata, long firstEntryId, StorageTopology topology) {
+            LedgerMetadata metadata, long firstEntryId, StorageTopology topology, long retryCount) {
         return topology.planRelocation(
-                        metadata.getLedgerId(), metadata.getEnsembleAt(firstEntryId), metadata.getAckQuorumSize())
+                        metadata.getLedgerId(),
+                        metadata.getEnsembleAt(firstEntryId),
+                        metadata.getAckQuorumSize(),
+                        retryCount)
                 .filter(relocation -> relocation.target().equals(bookieId));
     }
 
@@ -107,10 +133,11 @@ final class PlacementRepair {
     }
 
     /** The write is conditional, so it cannot combine with the change of a drain or of another bookie. */
-    private void relocateCopy(long ledgerId, long firstEntryId, StorageTopology topology) throws Exception {
+    private void relocateCopy(long ledgerId, long firstEntryId, StorageTopology topology, long retryCount)
+            throws Exception {
         Versioned<LedgerMetadata> stored = await(ledgerManager.readLedgerMetadata(ledgerId));
         LedgerMetadata metadata = stored.getValue();
-        Optional<Relocation> relocation = findOwnRelocation(metadata, firstEntryId, topology);
+        Optional<Relocation> relocation = findOwnRelocation(metadata, firstEntryId, topology, retryCount);
         if (metadata.isClosed() && relocation.isPresent() && copies.fetchFragment(metadata, firstEntryId)) {
             List<BookieId> ensemble = new ArrayList<>(metadata.getEnsembleAt(firstEntryId));
             BookieId previous = ensemble.set(relocation.get().index(), bookieId);

@@ -118,6 +118,7 @@ final class ReplicationAudit {
             findings = inspectLedgers();
         }
         reportFindings(findings);
+        placement.retainLedgers(findings.misplaced());
         if (!isWritable) {
             return;
         }
@@ -138,17 +139,32 @@ final class ReplicationAudit {
             copies.fetchMissingEntries(metadata, topology);
             refreshReport();
         }
-        placement.retainLedgers(findings.misplaced());
         for (LedgerMetadata metadata : findings.misplaced()) {
-            StorageTopology repairTopology = getRepairTopology(ledgerCopies, metadata);
-            if (placement.isTarget(metadata, repairTopology)) {
-                if (!readTopology().equals(topology)) {
-                    return;
-                }
-                placement.relocateCopies(metadata, repairTopology);
-                refreshReport();
+            if (!relocateOwnCopies(ledgerCopies, metadata, /* retryCount= */ 0)) {
+                return;
             }
         }
+        // In reverse order, this bookie rarely copies a ledger at the same time as a planned target that is only slow.
+        for (LedgerMetadata metadata : findings.misplaced().reversed()) {
+            long retryCount = placement.countRetries(metadata, getRepairTopology(ledgerCopies, metadata));
+            if (retryCount > 0 && !relocateOwnCopies(ledgerCopies, metadata, retryCount)) {
+                return;
+            }
+        }
+    }
+
+    /** Returns false, and copies nothing, if this bookie is a target in a topology that has changed. */
+    private boolean relocateOwnCopies(LedgerCopies ledgerCopies, LedgerMetadata metadata, long retryCount)
+            throws Exception {
+        StorageTopology repairTopology = getRepairTopology(ledgerCopies, metadata);
+        if (placement.isTarget(metadata, repairTopology, retryCount)) {
+            if (!readTopology().equals(ledgerCopies.getTopology())) {
+                return false;
+            }
+            placement.relocateCopies(metadata, repairTopology, retryCount);
+            refreshReport();
+        }
+        return true;
     }
 
     /** Keeps the report current during a long repair. */

@@ -128,7 +128,31 @@ record StorageTopology(
      * unused zone. Every node computes the same target from the same topology, so that only one copies the entries.
      */
     Optional<Relocation> planRelocation(long ledgerId, List<BookieId> ensemble, int ackQuorum) {
-        Comparator<Relocation> order = Comparator.<Relocation, Boolean>comparing(
+        return streamRelocations(ensemble, ackQuorum).min(createRelocationOrder(ledgerId, ensemble));
+    }
+
+    /**
+     * Like {@link #planRelocation}, for {@code retryCount} 0. A higher count selects each other target of an unavailable copy
+     * in turn, because the planned target may be registered and yet unable to copy.
+     */
+    Optional<Relocation> planRelocation(long ledgerId, List<BookieId> ensemble, int ackQuorum, long retryCount) {
+        if (retryCount == 0) {
+            return planRelocation(ledgerId, ensemble, ackQuorum);
+        }
+        List<Relocation> relocations = streamRelocations(ensemble, ackQuorum)
+                .sorted(createRelocationOrder(ledgerId, ensemble))
+                .toList();
+        List<Relocation> fallbacks = relocations.stream()
+                .filter(relocation -> !machines.containsKey(ensemble.get(relocation.index()))
+                        && !relocation.target().equals(relocations.getFirst().target()))
+                .toList();
+        return fallbacks.isEmpty()
+                ? Optional.empty()
+                : Optional.of(fallbacks.get(Math.floorMod(retryCount - 1, fallbacks.size())));
+    }
+
+    private Comparator<Relocation> createRelocationOrder(long ledgerId, List<BookieId> ensemble) {
+        return Comparator.<Relocation, Boolean>comparing(
                         relocation -> machines.containsKey(ensemble.get(relocation.index())))
                 .thenComparing(relocation -> !repeatsMachine(ensemble, relocation.index()))
                 .thenComparingInt(Relocation::index)
@@ -137,11 +161,13 @@ record StorageTopology(
                 .thenComparingLong(relocation -> Hashing.murmur3_128()
                         .hashString(ledgerId + "/" + relocation.target(), StandardCharsets.UTF_8)
                         .asLong());
+    }
+
+    private Stream<Relocation> streamRelocations(List<BookieId> ensemble, int ackQuorum) {
         return IntStream.range(0, ensemble.size())
                 .boxed()
                 .flatMap(index ->
-                        listTargets(ensemble, index, ackQuorum).stream().map(target -> new Relocation(index, target)))
-                .min(order);
+                        listTargets(ensemble, index, ackQuorum).stream().map(target -> new Relocation(index, target)));
     }
 
     /** Returns the bookies that should take over the copy at {@code index}; none if it may stay. */

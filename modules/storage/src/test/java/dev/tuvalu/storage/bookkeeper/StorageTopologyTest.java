@@ -6,6 +6,7 @@ import dev.tuvalu.storage.bookkeeper.StorageTopology.Relocation;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.apache.bookkeeper.net.BookieId;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,31 @@ class StorageTopologyTest {
     void relocatesTheCopyOfABookieThatIsNoMember() {
         assertThat(topology.planRelocation(1, List.of(A1, BookieId.parse("unknown"), B), 2))
                 .contains(new Relocation(1, C));
+    }
+
+    @Test
+    void retriesOfARebuildRotateAmongTheOtherTargets() {
+        List<BookieId> ensemble = List.of(B, REPLACED, MISSING);
+
+        List<Relocation> relocations = LongStream.range(0, 5)
+                .mapToObj(retryCount ->
+                        topology.planRelocation(1, ensemble, 2, retryCount).orElseThrow())
+                .toList();
+
+        assertThat(topology.planRelocation(1, ensemble, 2)).contains(relocations.getFirst());
+        assertThat(relocations.subList(0, 3))
+                .containsExactlyInAnyOrder(new Relocation(1, A1), new Relocation(1, A2), new Relocation(1, C));
+        assertThat(relocations.subList(3, 5)).isEqualTo(relocations.subList(1, 3));
+    }
+
+    @Test
+    void plansNoRetryWithoutASecondTargetOrForARunningCopy() {
+        assertThat(topology.planRelocation(1, List.of(A1, REPLACED, B), 2, /* retryCount= */ 1))
+                .isEmpty();
+        assertThat(topology.planRelocation(1, List.of(A1, A2, MISSING), 2, /* retryCount= */ 0))
+                .isPresent();
+        assertThat(topology.planRelocation(1, List.of(A1, A2, MISSING), 2, /* retryCount= */ 1))
+                .isEmpty();
     }
 
     @Test
