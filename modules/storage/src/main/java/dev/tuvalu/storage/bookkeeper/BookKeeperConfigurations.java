@@ -139,6 +139,8 @@ public final class BookKeeperConfigurations {
         bookie.setGcWaitTime(TimeUnit.SECONDS.toMillis(3));
         // The listing is not atomic, so a ledger that it omits is looked up before its entries are deleted.
         bookie.setVerifyMetadataOnGc(true);
+        // That collection deletes a copy that PlacementRepair has yet to enter in the ledger's metadata.
+        bookie.setGcOverreplicatedLedgerWaitTime(0, TimeUnit.MILLISECONDS);
         bookie.setMinorCompactionThreshold(0.2);
         bookie.setMinorCompactionInterval(5);
         bookie.setMajorCompactionThreshold(0.5);
