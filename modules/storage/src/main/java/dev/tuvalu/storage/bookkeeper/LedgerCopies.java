@@ -99,10 +99,16 @@ final class LedgerCopies {
                 .anyMatch(topology.machines()::containsKey);
     }
 
-    /** Returns the bookies that may have been killed and displaced by another disk, and whose registration has yet to expire. */
-    Set<BookieId> listWritableNonMembers() {
+    /**
+     * Returns the bookies that may have been killed and displaced by another disk, and whose registration has yet to expire.
+     * A read-only bookie counts only if an empty disk has replaced it, because a drained one is no member either.
+     */
+    Set<BookieId> listDisplacedBookies() {
         return Sets.difference(
-                Sets.intersection(topology.writable(), topology.machines().keySet()), topology.members());
+                Sets.intersection(
+                        Sets.union(topology.writable(), topology.replaced()),
+                        topology.machines().keySet()),
+                topology.members());
     }
 
     private long countCompleteCopies(LedgerMetadata metadata, List<BookieId> ensemble) {

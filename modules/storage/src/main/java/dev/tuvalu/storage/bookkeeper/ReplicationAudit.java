@@ -274,7 +274,7 @@ final class ReplicationAudit {
                 .filter(isNeeded)
                 .forEach(metadata -> exposedZones.addAll(ledgerCopies.findExposedZones(metadata)));
         // The registration of a killed and displaced bookie hides its ledgers. One that stays registered is running.
-        Set<BookieId> nonMembers = ledgerCopies.listWritableNonMembers();
+        Set<BookieId> nonMembers = ledgerCopies.listDisplacedBookies();
         boolean hasRecentNonMember = !selectExpired(nonMemberTimers, nonMembers, MAX_STALE_REGISTRATION_AGE)
                 .containsAll(nonMembers);
         int ledgerCount = Math.max(ledgerIds.size(), hasRecentNonMember ? 1 : 0);

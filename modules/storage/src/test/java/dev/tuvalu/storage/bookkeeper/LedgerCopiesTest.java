@@ -106,11 +106,24 @@ class LedgerCopiesTest {
     void bookieThatAnOlderDiskHasDisplacedNeedsARebuild() {
         members.remove(A);
         startBookie(A2);
-        assertThat(createCopies().listWritableNonMembers()).containsExactly(A);
+        assertThat(createCopies().listDisplacedBookies()).containsExactly(A);
 
         stopBookie(A);
-        assertThat(createCopies().listWritableNonMembers()).isEmpty();
+        assertThat(createCopies().listDisplacedBookies()).isEmpty();
         assertThat(createCopies().needsRebuild(ledger)).isTrue();
+    }
+
+    @Test
+    void readOnlyBookieIsDisplacedAfterItsReplacementButNotAfterItsDrain() {
+        writable.remove(A);
+        members.remove(A);
+        assertThat(createCopies().listDisplacedBookies()).isEmpty();
+
+        replaced.add(A);
+        assertThat(createCopies().listDisplacedBookies()).containsExactly(A);
+
+        stopBookie(A);
+        assertThat(createCopies().listDisplacedBookies()).isEmpty();
     }
 
     @Test
