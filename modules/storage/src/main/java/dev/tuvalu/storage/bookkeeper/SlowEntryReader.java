@@ -12,11 +12,14 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.bookkeeper.client.BKException.Code;
 import org.apache.bookkeeper.client.ClientContext;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -79,7 +82,7 @@ final class SlowEntryReader {
                     NullStatsLogger.INSTANCE,
                     bookKeeper.client().getBookieAddressResolver());
             try {
-                return readFromRespondingBookies(client, metadata, entryId, probeTimeout);
+                return readFromRespondingBookies(client, metadata, entryId, probeTimeout, HEDGE_DELAY);
             } finally {
                 client.close();
             }
@@ -88,40 +91,56 @@ final class SlowEntryReader {
         }
     }
 
-    private static Optional<ByteString> readFromRespondingBookies(
-            BookieClient client, LedgerMetadata metadata, long entryId, Duration probeTimeout)
+    static Optional<ByteString> readFromRespondingBookies(
+            BookieClient client, LedgerMetadata metadata, long entryId, Duration probeTimeout, Duration hedgeDelay)
             throws InterruptedException {
-        List<BookieId> ensemble = metadata.getEnsembleAt(entryId);
+        // The bookies that have a pending probe or read, or are in the queue between the two.
+        Set<BookieId> active = ConcurrentHashMap.newKeySet();
         BlockingQueue<BookieId> responding = new LinkedBlockingQueue<>();
-        for (BookieId bookie : ensemble) {
-            client.readEntry(
-                    bookie,
-                    BookieHealthMonitor.ABSENT_LEDGER_ID,
-                    0,
-                    (code, _, _, _, _) -> {
-                        if (BookieHealthMonitor.isProbeResponse(code)) {
-                            responding.add(bookie);
-                        }
-                    },
-                    null,
-                    BookieProtocol.FLAG_HIGH_PRIORITY);
-        }
         BlockingQueue<Optional<ByteString>> results = new LinkedBlockingQueue<>();
+        List<BookieId> ensemble = metadata.getEnsembleAt(entryId);
+        sendProbes(client, ensemble, active, responding);
         int pendingCount = 0;
         while (true) {
-            BookieId bookie = responding.poll(pendingCount == 0 ? probeTimeout.toNanos() : 0, TimeUnit.NANOSECONDS);
+            BookieId bookie = responding.poll(probeTimeout.toNanos(), TimeUnit.NANOSECONDS);
             if (bookie != null) {
-                sendRead(client, bookie, metadata.getLedgerId(), entryId, results);
+                sendRead(client, bookie, metadata.getLedgerId(), entryId, result -> {
+                    active.remove(bookie);
+                    results.add(result);
+                });
                 pendingCount++;
             } else if (pendingCount == 0) {
                 return Optional.empty();
             }
-            Optional<ByteString> result = results.poll(HEDGE_DELAY.toNanos(), TimeUnit.NANOSECONDS);
-            if (result != null) {
-                if (result.isPresent()) {
-                    return result;
-                }
+            Optional<ByteString> result = results.poll(hedgeDelay.toNanos(), TimeUnit.NANOSECONDS);
+            if (result == null) {
+                sendProbes(client, ensemble, active, responding);
+            } else if (result.isPresent()) {
+                return result;
+            } else {
                 pendingCount--;
+            }
+        }
+    }
+
+    /** Probes the bookies of {@code ensemble} that are not {@code active}, and adds those that respond to {@code responding}. */
+    private static void sendProbes(
+            BookieClient client, List<BookieId> ensemble, Set<BookieId> active, BlockingQueue<BookieId> responding) {
+        for (BookieId bookie : ensemble) {
+            if (active.add(bookie)) {
+                client.readEntry(
+                        bookie,
+                        BookieHealthMonitor.ABSENT_LEDGER_ID,
+                        0,
+                        (code, _, _, _, _) -> {
+                            if (BookieHealthMonitor.isProbeResponse(code)) {
+                                responding.add(bookie);
+                            } else {
+                                active.remove(bookie);
+                            }
+                        },
+                        null,
+                        BookieProtocol.FLAG_HIGH_PRIORITY);
             }
         }
     }
@@ -132,12 +151,12 @@ final class SlowEntryReader {
             BookieId bookie,
             long ledgerId,
             long entryId,
-            BlockingQueue<Optional<ByteString>> results) {
+            Consumer<Optional<ByteString>> onResult) {
         client.readEntry(
                 bookie,
                 ledgerId,
                 entryId,
-                (code, _, _, buffer, _) -> results.add(
+                (code, _, _, buffer, _) -> onResult.accept(
                         code == Code.OK
                                 ? Optional.of(ByteBuffer.wrap(ByteBufUtil.getBytes(buffer)))
                                         .filter(copy -> StoredEntries.isIntact(copy)
