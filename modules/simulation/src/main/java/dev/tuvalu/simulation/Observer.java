@@ -38,10 +38,12 @@ final class Observer {
     private static final String DELTA_LOG_PREFIX = "/logs/deltas-";
 
     private final History history;
+    private final LogWriters logWriters;
     private final List<Invariant> invariants;
 
-    Observer(History history) {
+    Observer(History history, LogWriters logWriters) {
         this.history = history;
+        this.logWriters = logWriters;
         this.invariants = Invariant.createInvariants(history);
     }
 
@@ -54,7 +56,8 @@ final class Observer {
                 checkInvariants(invariant -> invariant.checkBatch(batch));
             }
         } else if (!isLedgerHeader && path.startsWith(DELTA_LOG_PREFIX)) {
-            CommittedStep step = history.addStep(Integer.parseInt(path.substring(DELTA_LOG_PREFIX.length())), entry);
+            int shard = Integer.parseInt(path.substring(DELTA_LOG_PREFIX.length()));
+            CommittedStep step = history.addStep(shard, logWriters.findWriterId(label), entry);
             checkInvariants(invariant -> invariant.checkStep(step));
         }
     }

@@ -54,7 +54,7 @@ public final class SimulatedCluster {
         this.config = Configuration.loadConfig(null, spec.overrides());
         this.zoneCount = spec.zoneCount();
         this.history = new History(config, simulator::getNanos);
-        var observer = new Observer(history);
+        var observer = new Observer(history, new LogWriters(simulator.getMetadataStore()));
         this.client = new SimulatedClient(simulator, observer);
         simulator.getLedgerStore().setCommitListener(observer::observeCommit);
         COORDINATORS.forEach(_ -> addNode(Role.COORDINATOR));

@@ -45,6 +45,13 @@ public final class SimulatedMetadataStore {
         histories.put(path, new ArrayList<>(List.of(new Write(0, backup))));
     }
 
+    /** Returns every value that {@code path} has had since its last restore, the oldest first. */
+    public List<VersionedValue> listValues(String path) {
+        return histories.getOrDefault(path, List.of()).stream()
+                .map(Write::value)
+                .toList();
+    }
+
     public List<String> listPaths() {
         return List.copyOf(histories.keySet());
     }

@@ -155,13 +155,13 @@ public final class History {
         return events.addEntry(partition, entry);
     }
 
-    public CommittedStep addStep(int shard, ByteString entry) {
+    public CommittedStep addStep(int shard, long writerId, ByteString entry) {
         boolean hasDenseModel =
                 shard == schema.getDenseShard() && getShard(shard).getHead() > 0;
         long previousEventCount = hasDenseModel ? getDenseEventCount() : 0;
         Step stored = ShardFormat.parseStep(entry);
         coverage.recordIf(stored.getDormant().getPromotedCount() > 0, PairCoverage.Mechanism.PROMOTION);
-        CommittedStep step = getShard(shard).addStep(stored, events, getNanos());
+        CommittedStep step = getShard(shard).addStep(stored, writerId, events, getNanos());
         if (hasDenseModel) {
             step.findDenseModel().ifPresent(model -> restoredEventCount += model.getEventCount() - previousEventCount);
         }

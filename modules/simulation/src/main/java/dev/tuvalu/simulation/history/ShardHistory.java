@@ -41,6 +41,7 @@ public final class ShardHistory {
     private final List<List<LogPosition>> positionsByVersion = new ArrayList<>();
     private final Map<Fingerprint, CommittedBatch> unloggedOperations = new HashMap<>();
     private OperationState lastState = OperationState.getDefaultInstance();
+    private long lastWriterId;
 
     ShardHistory(int shard, Schema schema, @Nullable RowHistory rows) {
         int partitionCount = schema.partitionCount();
@@ -106,7 +107,7 @@ public final class ShardHistory {
         return requireNonNull(denseSteps.floorEntry(version)).getValue();
     }
 
-    CommittedStep addStep(Step step, EventHistory events, long nanos) {
+    CommittedStep addStep(Step step, long writerId, EventHistory events, long nanos) {
         verify(
                 step.getVersion() == getHead() + 1,
                 "The delta log has forked or skipped a version: shard=%s, stepVersion=%s, head=%s",
@@ -120,7 +121,8 @@ public final class ShardHistory {
                 .map(operations::addBatch)
                 .toList();
         positionsByVersion.add(watermarks);
-        checkDeferredOffsets(step, watermarks, events);
+        checkDeferredOffsets(step, writerId, watermarks, events);
+        lastWriterId = writerId;
         lastState = step.getOperationState();
         watermarksByVersion.add(Longs.toArray(step.getWatermarksList()));
         verify(
@@ -142,13 +144,13 @@ public final class ShardHistory {
                 step.getClockMillis());
     }
 
-    private void checkDeferredOffsets(Step step, List<LogPosition> lastWatermarks, EventHistory events) {
+    private void checkDeferredOffsets(Step step, long writerId, List<LogPosition> lastWatermarks, EventHistory events) {
         long[] offsets = LogPosition.readTokenOffsets(step);
         long[] previousOffsets = deferredOffsetsByVersion.get(step.getVersion() - 1);
         // A new owner's first step defers nothing.
         verify(
                 previousOffsets == null
-                        || step.getDeferredOffsetsCount() == 0
+                        || (writerId != lastWriterId && step.getDeferredOffsetsCount() == 0)
                         || Token.ofOffsets(previousOffsets).isCoveredBy(offsets),
                 "The deferred offsets have fallen: version=%s",
                 step.getVersion());
