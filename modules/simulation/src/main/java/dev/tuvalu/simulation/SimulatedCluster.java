@@ -53,7 +53,7 @@ public final class SimulatedCluster {
         this.simulator = new Simulator(seed);
         this.config = Configuration.loadConfig(null, spec.overrides());
         this.zoneCount = spec.zoneCount();
-        this.history = new History(config, simulator::getNanos);
+        this.history = new History(config, release.getMaxClusterVersion(), simulator::getNanos);
         var observer = new Observer(history, new LogWriters(simulator.getMetadataStore()));
         this.client = new SimulatedClient(simulator, observer);
         simulator.getLedgerStore().setCommitListener(observer::observeCommit);

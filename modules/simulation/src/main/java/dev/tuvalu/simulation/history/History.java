@@ -25,6 +25,7 @@ import java.util.function.LongSupplier;
 /** The committed state of a cluster at every version, built from its ledger entries and from no node's memory. */
 public final class History {
     private final Config config;
+    private final int initialClusterVersion;
     private final Schema schema;
     private final ModelSettings modelSettings;
     private final TableLayout layout;
@@ -39,8 +40,9 @@ public final class History {
     private long minRowCapacity = Long.MAX_VALUE;
     private boolean allowsUnusedDisks;
 
-    public History(Config config, LongSupplier clockNanos) {
+    public History(Config config, int initialClusterVersion, LongSupplier clockNanos) {
         this.config = config;
+        this.initialClusterVersion = initialClusterVersion;
         this.schema = Schema.fromConfig(config);
         this.modelSettings = ModelSettings.fromConfig(config);
         this.clockNanos = clockNanos;
@@ -58,6 +60,10 @@ public final class History {
 
     public Config getConfig() {
         return config;
+    }
+
+    public int getInitialClusterVersion() {
+        return initialClusterVersion;
     }
 
     /** Returns {@code table.max_memory}; 0 is unlimited. */

@@ -124,7 +124,7 @@ final class EqualVersionsEqualRows implements Invariant {
                 .build();
         // A response does not name the cluster version, on which its demoted sums depend.
         verify(
-                actual.equals(expected) || actual.equals(computeResponse.apply(ClusterVersions.MIN_VERSION)),
+                actual.equals(expected) || actual.equals(computeResponse.apply(history.getInitialClusterVersion())),
                 "Wrong scores=%s: expected=%s, read=%s",
                 actual,
                 expected,
