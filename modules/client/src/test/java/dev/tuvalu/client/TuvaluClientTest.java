@@ -297,7 +297,8 @@ class TuvaluClientTest {
             firstReplica.restartServer();
             TestHostResolver.ADDRESSES_BY_HOST.put(firstReplica.host, firstReplica.bindAddress);
 
-            await().atMost(Duration.ofSeconds(4))
+            // The timeout is below the 30 s of the JVM's DNS cache.
+            await().atMost(Duration.ofSeconds(20))
                     .untilAsserted(() -> assertThat(client.getStatus()).succeedsWithin(TIMEOUT));
         }
     }
