@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A connector whose record of deletions is outdated cannot create a deleted row again. Each batch has its own source, unless it names one. */
 class DeletionFenceTest {
@@ -179,6 +180,17 @@ class DeletionFenceTest {
     @CsvSource({"3, 20000, 0", "32, 33000, 1000000"})
     void batchIsSavedBeforeAStreamOfDeletionsTruncatesTheRecord(
             int partitionCount, int callIdCount, long firstBatchId, @TempDir Path directory) {
+        assertBatchIsSavedBeforeTruncation(partitionCount, callIdCount, firstBatchId, READ_DURATION, directory);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The read outlasts the delays of a deletion", withExceptions = AssertionError.class)
+    void batchIsSavedBeforeAStreamOfDeletionsTruncatesTheRecordIfAReadTakes4Seconds(@TempDir Path directory) {
+        assertBatchIsSavedBeforeTruncation(3, 20_000, 0, Duration.ofSeconds(4), directory);
+    }
+
+    private void assertBatchIsSavedBeforeTruncation(
+            int partitionCount, int callIdCount, long firstBatchId, Duration readDuration, Path directory) {
         fixture = new LifecycleFixture(directory, "cluster.partitions=" + partitionCount, "cluster.shards=1");
         scenario = fixture.scenario;
         model = fixture.createModel();
@@ -201,7 +213,7 @@ class DeletionFenceTest {
             CompletableFuture<Token> deletion = scenario.traffic.deleteRows(
                     "user",
                     LongStream.range(firstId, firstId + callIdCount).boxed().toList());
-            scenario.simulator.runFor(READ_DURATION);
+            scenario.simulator.runFor(readDuration);
             boolean isFenced = isFenced(sendBatch("consumer", token, scenario.requests.createBatch(retainedIds)));
             scenario.cluster.awaitResult(deletion, Scenario.TIMEOUT);
             if (!isFenced) {
