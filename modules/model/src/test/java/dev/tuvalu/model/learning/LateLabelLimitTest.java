@@ -39,8 +39,8 @@ class LateLabelLimitTest {
         }
     }
 
-    private final SplittableRandom random = new SplittableRandom(1);
-    private final LocalModel model = new LocalModel(SCHEMA, SETTINGS, TableSettings.fromConfig(CONFIG));
+    private SplittableRandom random = new SplittableRandom(1);
+    private LocalModel model = createModel();
     private final EventBatch batch = new EventBatch(SCHEMA);
     private TrainingBatch[] workers = createWorkers(1);
     private float weight = 1;
@@ -155,6 +155,23 @@ class LateLabelLimitTest {
 
     @Test
     void aClipWhoseNegativesAreSampledAtOneIn200HasItsRate() {
+        assertSampledClipHasItsRate();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A heavy event's curvature shortens its own step", withExceptions = AssertionError.class)
+    void aClipWhoseNegativesAreSampledAtOneIn200HasItsRateInEverySeed() {
+        for (int seed = 1; seed <= 6; seed++) {
+            random = new SplittableRandom(seed);
+            model.close();
+            model = createModel();
+            workers = createWorkers(1);
+
+            assertSampledClipHasItsRate();
+        }
+    }
+
+    private void assertSampledClipHasItsRate() {
         viralRate = 0.005;
         trainEvents(drawSwipes(20_000), 500);
         List<Event> viralSwipes =
@@ -270,6 +287,10 @@ class LateLabelLimitTest {
         List<Event> probes = drawSwipes(20_000);
         assertThat(measureCalibration(probes, FINISH)).isBetween(1 / 1.5, 1.5);
         assertThat(measureCalibration(probes, LIKE)).isBetween(1 / 1.2, 1.2);
+    }
+
+    private static LocalModel createModel() {
+        return new LocalModel(SCHEMA, SETTINGS, TableSettings.fromConfig(CONFIG));
     }
 
     private static TrainingBatch[] createWorkers(int count) {
