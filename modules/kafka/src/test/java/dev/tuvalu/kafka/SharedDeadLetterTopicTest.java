@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several clusters consume the topic "events", with the default dead-letter topic. Each record's user is its offset. */
 class SharedDeadLetterTopicTest {
@@ -498,6 +499,24 @@ class SharedDeadLetterTopicTest {
         first.consumeTopic("events.invalid", "retry");
 
         assertThat(first.trainedUsers).hasSize(110);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A later span at the same offsets makes a dead letter count as replaced",
+            withExceptions = AssertionError.class)
+    void trainsTheUnreadDeadLettersOfTruncatedOffsetsThatTheSourceHasPassedAgain() {
+        produceEvents("like", 20);
+        first.consumeTopic("events", "feed", "like");
+        getRecords("events").subList(10, 20).clear();
+        first.setOffset(10);
+        produceEvents("share", 10);
+        first.consumeTopic("events", "feed");
+        first.uncertain = new UncertainDeadLetters(ImmutableMap.of(Cause.REWOUND, Decision.TRAIN));
+
+        first.consumeTopic("events.invalid", "retry");
+
+        assertThat(first.trainedUsers).hasSize(30);
     }
 
     @ParameterizedTest

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
@@ -202,6 +203,26 @@ final class DeduplicationTest {
 
         assertThat(acceptedCount).isBetween(70L, 100L);
         assertThat(countCopiesAfterRetry(first)).isEqualTo(1);
+    }
+
+    /** The limit of 1,800 sustains 40 batches/s for 44 s of retention. The reserve admits about 2 batches/s. */
+    @Test
+    @ExpectedToFail(
+            value = "Only the reserve admits batches until the flood's fingerprints expire",
+            withExceptions = AssertionError.class)
+    void acceptsTenBatchesPerSecondAfterAFloodOfSmallBatches() {
+        startCluster("ingest { max_fingerprints = 2000, retry_horizon = 40s }");
+        cluster.awaitValue(LoopFutures.collectValues(IntStream.range(0, 1800)
+                .mapToObj(number -> first.ingest.sendEvents(createBatch(number)))
+                .toList()));
+        cluster.runForMillis(5000);
+
+        for (int number = 1800; number < 1900; number++) {
+            var response = first.ingest.sendEvents(createBatch(number));
+            cluster.runForMillis(100);
+
+            assertThat(response).as("batch %d", number).isCompleted();
+        }
     }
 
     @Test

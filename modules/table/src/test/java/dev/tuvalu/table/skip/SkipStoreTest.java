@@ -233,6 +233,25 @@ class SkipStoreTest {
         assertThat(changedCount).isPositive();
     }
 
+    /** The fingerprints 1 to 4 are those of four clips of one category. */
+    @Test
+    @ExpectedToFail(
+            value = "The first view has left the history, so the approval matches only the clip's skip",
+            withExceptions = AssertionError.class)
+    void aLateApprovalOfAFirstViewCancelsNoLaterSkipIfItsClipIsSkippedAgain() {
+        commitSwipes(List.of(
+                new Swipe(1, EXACT_TIME, SwipeKind.OTHER_SWIPE, List.of(7L), 1),
+                new Swipe(1, EXACT_TIME + 1, SwipeKind.OTHER_SWIPE, List.of(7L), 2),
+                new Swipe(1, EXACT_TIME + 2, SwipeKind.SKIP, List.of(7L), 3),
+                new Swipe(1, EXACT_TIME + 3, SwipeKind.SKIP, List.of(7L), 4),
+                new Swipe(1, EXACT_TIME + 4, SwipeKind.SKIP, List.of(7L), 1)));
+        assertThat(readDemotions(1)).containsExactly(7L);
+
+        commitSwipes(List.of(new Swipe(1, EXACT_TIME + 5, SwipeKind.LATE_APPROVAL, List.of(7L), 1)));
+
+        assertThat(readDemotions(1)).containsExactly(7L);
+    }
+
     @Test
     void aLateApprovalAloneLeavesNoRecordAndHasNoEffectInClusterVersion1() {
         commitSwipes(List.of(

@@ -13,6 +13,7 @@ import dev.tuvalu.shard.proto.Step;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeletionRecorderTest {
     private static final Schema SCHEMA = Schema.fromConfig(ConfigFactory.load());
@@ -34,6 +35,18 @@ class DeletionRecorderTest {
     /** The consume command refuses every record that is not later than the truncated timestamp. */
     @Test
     void truncatedRecordIsCompleteForNewEventsAfterOneDeletionAtAFutureClock() {
+        assertTruncationHasItsCallTime(CALL_MILLIS + 100);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only a truncated timestamp after the reader's clock is corrected",
+            withExceptions = AssertionError.class)
+    void truncatedRecordStaysCompleteAfterTheRealTimeHasPassedAFutureDeletion() {
+        assertTruncationHasItsCallTime(CALL_MILLIS + Duration.ofDays(31).toMillis());
+    }
+
+    private static void assertTruncationHasItsCallTime(long readMillis) {
         DeletionSet committed = recordDeletion(
                 DeletionSet.EMPTY, 0, CALL_MILLIS + Duration.ofDays(30).toMillis());
         for (long id = 1; id < 100; id++) {
@@ -41,7 +54,8 @@ class DeletionRecorderTest {
         }
 
         // The last dropped deletion is that of the ID 83.
-        assertThat(readTruncationTime(committed.truncateTo(16))).isBetween(CALL_MILLIS + 83, CALL_MILLIS + 99);
+        assertThat(readTruncationTime(committed.truncateTo(16), readMillis))
+                .isBetween(CALL_MILLIS + 83, CALL_MILLIS + 99);
     }
 
     @Test
@@ -51,11 +65,12 @@ class DeletionRecorderTest {
             committed = recordDeletion(committed, id, CALL_MILLIS - 1000 + id);
         }
 
-        assertThat(readTruncationTime(committed.truncateTo(16))).isGreaterThanOrEqualTo(CALL_MILLIS);
+        assertThat(readTruncationTime(committed.truncateTo(16), CALL_MILLIS + 100))
+                .isGreaterThanOrEqualTo(CALL_MILLIS);
     }
 
-    private static long readTruncationTime(DeletionSet shard) {
-        return ShardDeletionRecords.mergeRecords(List.of(shard.toRecord()), CALL_MILLIS + 100)
+    private static long readTruncationTime(DeletionSet shard, long readMillis) {
+        return ShardDeletionRecords.mergeRecords(List.of(shard.toRecord()), readMillis)
                 .getTruncatedTimestamp();
     }
 
