@@ -7,9 +7,10 @@
 it said `ledgers_under_replicated` for that long: 30 s by default, and an hour in that test. The test failed only when the lock belonged to
 the one node that the next test did not kill.
 
-**Fix.** The marks count only while a member is missing, and on external bookies. The audits of the registered nodes cover every other case.
+**Fix.** At first, the marks counted only while a member was missing, and on external bookies. Since the [removal of auto-recovery](../one-repairer.md), they count only
+on external bookies. Nodes of the previous release still leave marks during an upgrade, and the verdict ignores those.
 
 **Cost.** None. On external bookies, which do not audit, the verdict still follows the marks.
 
-**Test.** `ReplicationAuditIT.statusIsHealthyOnceTheMissingNodeOfAMarkedLedgerHasReturned` waits for the lock, on real processes. Without the fix
-it fails with CI's message.
+**Test.** The first fix had a test that waited for the lock on real processes, and failed with CI's message without it. This release's nodes create no marks, so no test has a stale one now.
+Its successor, `ReplicationAuditIT.statusIsHealthyOnceTheMissingNodesOfAnOpenLedgerHaveReturned`, checks only that the audits' count returns to 0.
