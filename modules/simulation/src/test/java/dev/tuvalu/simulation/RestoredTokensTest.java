@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tuvalu.api.Token;
 import dev.tuvalu.api.v1.RowsResponse;
+import dev.tuvalu.api.v1.SendEventsRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -110,6 +111,24 @@ class RestoredTokensTest {
         LongStream.range(100, 120).forEach(fixture.scenario::sendBatch);
 
         assertReflectedClips();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A fingerprint has no offset, so a duplicate gets the end of the log",
+            withExceptions = AssertionError.class)
+    void retryOfAnUndoneBatchIsNotReflectedWithoutItsEvent() throws IOException {
+        Scenario scenario = fixture.scenario;
+        Path snapshot = fixture.takeSnapshot();
+        SendEventsRequest batch = scenario.requests.createBatch(1).build();
+        scenario.cluster.awaitResult(scenario.traffic.sendBatch(batch), Scenario.TIMEOUT);
+        fixture.restoreSnapshot(snapshot);
+        sendEvent(2);
+
+        Token token = scenario.cluster.awaitResult(scenario.traffic.sendBatch(batch), Scenario.TIMEOUT);
+
+        RowsResponse response = scenario.readClip(scenario.cluster.getNode("replica-0"), 1, token);
+        assertThat(response.getTokenReflected()).as("token_reflected").isEqualTo(response.getPresent(0));
     }
 
     private void sendEvent(long clip) {
