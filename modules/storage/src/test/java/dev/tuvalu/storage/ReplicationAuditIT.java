@@ -211,6 +211,10 @@ class ReplicationAuditIT extends StorageNodeFixture {
         writer.close().join();
         List<NodeProcess> ensemble = cluster.readEnsemble(writer.getLedgerId());
         NodeProcess spare = findSpareNode(ensemble);
+        // An append needs only two acknowledgements. The audit after a restart completes the copy that stays.
+        stopNode(ensemble.getLast());
+        ensemble.getLast().start();
+        waitUntilReplicated(ledgers);
         spare.stop();
 
         try {
