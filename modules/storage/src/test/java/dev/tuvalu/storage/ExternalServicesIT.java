@@ -139,7 +139,7 @@ class ExternalServicesIT {
         LedgerWriter writer = createLedger(ledgers, 1);
 
         assertThat(ledgers.read(writer.getLedgerId(), 0, 1, 1 << 20))
-                .succeedsWithin(Duration.ofMinutes(1))
+                .succeedsWithin(TestCluster.TIMEOUT)
                 .isEqualTo(List.of(createEntry(0)));
     }
 
