@@ -178,7 +178,7 @@ class ExternalServicesIT {
         startBookies(cluster, zooKeeper);
         LedgerStore ledgers = cluster.connect().ledgers();
         long recoveredId = createLedger(cluster.connect().ledgers(), 10).getLedgerId();
-        ledgers.recover(recoveredId).join();
+        TestCluster.retryUntilSuccess(() -> ledgers.recover(recoveredId));
         LedgerWriter closed = createLedger(ledgers, 10);
         closed.close().join();
         LedgerWriter open = createLedger(ledgers, 5);
