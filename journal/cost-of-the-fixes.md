@@ -45,3 +45,17 @@ Five further pairs, with `28e85ca7`, did not confirm that. Their host withheld u
 | Freshness p99, ms | 737, 1,475, 770, 209, 43 | 143, 1,442, 116, 48, 115 |
 | Scoring p99, ms | 174, 59, 25, 46, 7.0 | 13, 36, 8.8, 6.6, 15 |
 | Trainers' cores | 5.5, 5.7, 5.5, 5.8, 5.8 | 6.2, 5.8, 6.3, 5.6, 6.3 |
+
+## After the testers' finds
+
+The host withheld 15% to 30% of the CPU, so both commits were overloaded, and these runs show their behavior then instead of a cost.
+
+| | `5f1c16d4` | `5204f349` |
+|---|--:|--:|
+| Seconds for which the cores waited for the host | 1,533, 1,028, 657 | 975, 927, 585 |
+| Freshness p50, ms | 12,517, 8,454, 514 | 5,243, 4,358, 81 |
+| Scoring p50, ms | 64, 25, 9.7 | 104, 18, 6.0 |
+| Requests served per second, of 30,000 | 30,000, 29,997, 30,000 | 22,682, 29,597, 30,000 |
+| Trainers' cores | 4.6, 4.3, 5.7 | 5.2, 5.8, 6.2 |
+
+The new build refused requests where the old one queued them, and its training lagged less.
