@@ -9,6 +9,7 @@
 **Rejected.** Always waiting would add up to 5 s to each failover beside a paused node. Random IDs would end the reuse, but the previous release moves its generator past the highest stored ID.
 
 **Cost.** In those 20 s, a creation that includes a failed, still registered node fails and is repeated.
+A model tester paused the zone of ZooKeeper's leader with an election timeout of 2 s: acknowledgements stopped for 8 and 9 s, against 3 s in one run before this fix.
 
 **Not covered.** A process that starts after the quorum's return has seen no outage. It would have to get work before the storage nodes notice the rollback, which takes them half a second, or before their registrations expire.
 
