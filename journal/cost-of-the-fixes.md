@@ -59,3 +59,13 @@ The host withheld 15% to 30% of the CPU, so both commits were overloaded, and th
 | Trainers' cores | 4.6, 4.3, 5.7 | 5.2, 5.8, 6.2 |
 
 The new build refused requests where the old one queued them, and its training lagged less.
+
+On a quieter host, all six runs reached both rates and passed their audits. The tails follow the appends, and the trainers need about 5% more CPU.
+
+| | `5f1c16d4` | `d79382fd` |
+|---|--:|--:|
+| Freshness p50, ms | 14, 20, 19 | 28, 18, 15 |
+| Freshness p99, ms | 157, 183, 46 | 115, 43, 342 |
+| Scoring p99, ms | 8.1, 14.2, 9.0 | 12.6, 6.7, 7.4 |
+| Mean append to the event log, ms | 6.4, 7.0, 3.7 | 8.1, 3.5, 11.7 |
+| Trainers' cores | 5.4, 5.7, 5.6 | 6.1, 5.9, 5.9 |
